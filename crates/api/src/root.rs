@@ -612,7 +612,8 @@ pub struct ListRequest {
     pub is_patient: bool,
     /// Any but the default needs `all_versions`.
     pub shelf: Shelf,
-    /// Unless it is empty, only the versions that began on these days. It needs `all_versions`.
+    /// Unless it is empty, only the versions that began on these days, or the tombstones that were made on them. It needs
+    /// `all_versions`.
     pub days: BTreeSet<Day>,
 }
 

@@ -112,6 +112,27 @@ impl Client {
         look_up(&Session::new(self), key, version).await
     }
 
+    /// Fails if `newest` may not be its key's newest version. See [`api::expiry::rival_of_newest`].
+    pub async fn confirm_as_newest(&self, newest: &Root) -> Result<()> {
+        let list = async |after| {
+            let roots =
+                self.pages_of(newest.key.clone(), ListRequest { all_versions: true, after, ..Default::default() });
+            roots.try_filter(|root| ready(root.domain == newest.domain)).try_collect::<Vec<_>>().await
+        };
+        // The rival of a version that was written here has a higher number, and most have none.
+        if !newest.is_copy() && list(Some((newest.key.clone(), newest.version))).await?.is_empty() {
+            return Ok(());
+        }
+        let Some(rival) = api::expiry::rival_of_newest(&list(None).await?).cloned() else { return Ok(()) };
+        let [one, other] =
+            [newest, &rival].map(|it| format!("version {}, of {}", it.version, api::rfc3339(it.time_ms)));
+        Err(Error::Refused(api::Error::Invalid(format!(
+            "two grids have written {}, and a clock was wrong, so its newest is either {one}, or {other}; choose with \
+             --version",
+            newest.key
+        ))))
+    }
+
     /// The key's newest version in this client's own domain, which is the version that a put would follow.
     pub async fn newest_own(&self, key: &Key) -> Result<Option<Root>> {
         newest_own(&Session::new(self), key).await

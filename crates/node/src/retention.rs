@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use gridvault_api::{
     BlockApi, Deletion, Displacement, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root,
     RootRequest,
-    expiry::{Inquiry, Judge},
+    expiry::{Inquiry, Judge, Verdict},
 };
 use gridvault_block::Domain;
 use gridvault_protocol::{invariant, map::Map, state::State};
@@ -29,6 +29,33 @@ struct Series {
     /// That of its policy.
     prefix: String,
     roots: Vec<Root>,
+}
+
+/// A series that is being judged. That can take seconds, for which a thread that serves the network would miss heartbeats,
+/// so each step takes the whole along to another.
+struct Trial {
+    judge: Judge,
+    roots: Vec<Root>,
+    inquiry: Inquiry,
+    verdict: Verdict,
+}
+
+impl Trial {
+    /// Also returns the versions that must be whole if the verdict is to stand.
+    fn heard(mut self) -> (Self, Vec<Root>) {
+        let (verdict, unchecked) = self.inquiry.judge(&self.judge, &mut self.roots);
+        (Self { verdict, ..self }, unchecked)
+    }
+
+    /// The requests that carry the verdict out, and their key. `None` if nothing has expired.
+    fn displacements(self) -> Option<(Key, Vec<Displacement>)> {
+        let Self { roots, inquiry, verdict, judge: _ } = self;
+        let expired =
+            Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
+        let key = expired.first()?.key.clone();
+        invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {key:?}");
+        Some((key, Displacement::all_of(&expired, &inquiry.successors(&roots))))
+    }
 }
 
 /// One try at what is due in one supernode.
@@ -120,44 +147,48 @@ impl Pass {
 
     async fn list(&self, domain: Domain, prefix: String) -> Result<Series> {
         let mut request = ListRequest { prefix: prefix.clone(), all_versions: true, ..ListRequest::default() };
-        let (gateway, settings, mut roots) = (self.gateway(domain), self.map.domains.of(domain), Vec::new());
+        let (gateway, settings, mut pages) = (self.gateway(domain), self.map.domains.of(domain), Vec::new());
+        let is_judged = |root: &Root| root.is_delete_marker() || settings.policy_of(root).is_some();
         loop {
             let page = gateway.list(request.clone()).await?;
             page.roots.last().into_iter().for_each(|last| request.resume_after(last));
-            roots.extend(page.roots.into_iter().filter(|it| it.is_delete_marker() || settings.policy_of(it).is_some()));
+            pages.push(page.roots.into_iter().filter(is_judged).collect::<Vec<_>>());
             if !page.more {
-                let own = settings.series(&roots).into_iter().find(|(of, _)| *of == prefix);
-                return Ok(Series { domain, prefix, roots: own.map(|(_, roots)| roots).unwrap_or_default() });
+                break;
             }
         }
+        let map = self.map.clone();
+        let sort = move || {
+            let all = map.domains.of(domain).series(pages.iter().flatten());
+            let roots = all.into_iter().find(|(of, _)| *of == prefix).map(|(_, roots)| roots).unwrap_or_default();
+            Series { domain, prefix, roots }
+        };
+        Ok(self.node.host.compute_bulk(sort).await)
     }
 
     /// Deletes what the policy does not keep, once the rest has been found whole.
-    async fn thin(&self, Series { domain, prefix, mut roots }: Series) -> Result<()> {
-        let (gateway, policies) = (self.gateway(domain), &self.map.domains.of(domain).policies);
-        let (judge, mut inquiry) = (policies[&prefix].judge(self.time)?, Inquiry::default());
-        let verdict = loop {
-            let (verdict, unchecked) = inquiry.judge(&judge, &mut roots);
+    async fn thin(&self, Series { domain, prefix, roots }: Series) -> Result<()> {
+        let (gateway, policies, host) = (self.gateway(domain), &self.map.domains.of(domain).policies, &self.node.host);
+        let judge = policies[&prefix].judge(self.time)?;
+        let mut trial = Trial { judge, roots, inquiry: Inquiry::default(), verdict: Verdict::new() };
+        loop {
+            let unchecked;
+            (trial, unchecked) = host.compute_bulk(move || trial.heard()).await;
             if are_whole(&gateway, &unchecked).await? {
-                break verdict;
+                break;
             }
             for root in unchecked.chunks(1) {
                 if !are_whole(&gateway, root).await? {
-                    inquiry.note_unfit(&root[0]);
+                    trial.inquiry.note_unfit(&root[0]);
                 }
             }
-        };
-        let expired =
-            Vec::from_iter(roots.iter().zip(&verdict).filter(|(_, reasons)| reasons.is_empty()).map(|it| it.0));
-        if expired.is_empty() {
-            return Ok(());
         }
-        invariant!("P3", expired.len() < roots.len(), "retention would delete a whole series of {:?}", roots[0].key);
+        let Some((key, displacements)) = host.compute_bulk(move || trial.displacements()).await else { return Ok(()) };
 
         // Whoever changes the policy then stops the deletions that have passed this check.
         let is_in_force = || self.node.map().is_some_and(|map| map.domains.of(domain).policies == *policies);
-        for displacement in Displacement::all_of(&expired, &inquiry.successors(&roots)) {
-            let request = RootRequest { displace: Some(displacement.into()), ..self.blank(&expired[0].key)? };
+        for displacement in displacements {
+            let request = RootRequest { displace: Some(displacement.into()), ..self.blank(&key)? };
             gateway.commit(Vec::new(), request, &is_in_force).await?;
         }
         Ok(())

@@ -21,6 +21,7 @@ pub use jiff::tz::TimeZone;
 use self::order::{Dating, as_begun, as_merged_anew, interleave, other_readings, sort_as_written, surely_newer};
 pub use self::{
     inquiry::Inquiry,
+    order::rival_of_newest,
     rules::{NamedRules, Policy},
 };
 use crate::{Doubt, Facts, Root};

@@ -111,6 +111,22 @@ pub(super) fn as_merged_anew(series: &[Backup]) -> Vec<usize> {
     if is_merged { in_order_of(dates.into_iter().rev()) } else { Vec::from_iter(0..series.len()) }
 }
 
+/// A version that may be newer than the newest of these `versions`, which are all of one key and domain. Its date says that
+/// it is, and it stands behind an older one of another grid whose date contradicts the newest's. One of those two dates is
+/// wrong, and nothing tells which.
+pub fn rival_of_newest(versions: &[Root]) -> Option<&Root> {
+    let newest = versions.iter().max_by_key(|root| root.order())?;
+    let (own, others): (Vec<_>, Vec<_>) = versions.iter().partition(|root| first_grid(root) == first_grid(newest));
+    let misdated = Vec::from_iter(own.into_iter().filter(|root| root.time_ms > newest.time_ms));
+    // What was here when the newest was written here is older, whatever its date.
+    let is_rival = |other: &&Root| {
+        (newest.is_copy() || other.version > newest.version)
+            && other.time_ms > newest.time_ms
+            && misdated.iter().any(|it| it.order() > other.order() && it.time_ms >= other.time_ms)
+    };
+    others.into_iter().filter(is_rival).max_by_key(|root| root.order())
+}
+
 fn in_order_of<R: Ord>(ranks: impl Iterator<Item = R>) -> Vec<usize> {
     let mut ranked = Vec::from_iter(ranks.zip(0..));
     ranked.sort();

@@ -4,18 +4,32 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{FutureExt, future::try_join};
-use gridvault_api::{self as api, Displacement, GridInfo, Root, Shelf, VersionId, expiry::Grade};
+use futures::{FutureExt, TryStreamExt, future::try_join};
+use gridvault_api::{self as api, Day, Displacement, GridInfo, ListRequest, Root, Shelf, VersionId, expiry::Grade};
 
 use super::{
     Run, Synced, each,
-    listing::{Listed, tombstones},
+    listing::{Listed, ids, tombstones},
     series::Series,
 };
 use crate::{Change, Error, Result};
 
+const DAY_MS: u64 = 24 * 3_600_000;
+
 /// One way to sort versions into series.
 type View<'a> = &'a dyn Fn(&Root) -> Series;
+
+/// The copies that a run is to delete, once it has copied all else.
+#[derive(Default)]
+pub(super) struct Doomed {
+    /// Those of one key are together, the oldest first.
+    pub copies: Vec<Root>,
+    /// The source's settings, whose policies join keys too.
+    settings: api::DomainSettings,
+    /// While the source was listed, it deleted a version that the listing lacks. So the listing may also have missed the
+    /// one that took its place, under another key.
+    is_overtaken: bool,
+}
 
 impl Run<'_> {
     /// Those of `roots` that the source has deleted. One that had been returned to it was a copy there.
@@ -24,7 +38,23 @@ impl Run<'_> {
             return Ok(BTreeSet::new());
         }
         let on = |shelf| tombstones(&self.source.client, self.from.domain, shelf, &self.options.prefix, roots);
-        let both = self.source.unless_down(try_join(on(Shelf::DeletedOriginals), on(Shelf::DeletedCopies))).await?;
+        self.on_both_shelves(async |shelf| on(shelf).await.map(|found| ids(&found))).await
+    }
+
+    /// All that the source has deleted on these days.
+    async fn deleted_on(&self, days: &BTreeSet<Day>) -> Result<BTreeSet<VersionId>> {
+        self.on_both_shelves(async |shelf| {
+            let buried = self.source.client.pages(ListRequest { shelf, days: days.clone(), ..self.all_versions() });
+            buried.try_filter_map(async |it| Ok((it.domain == self.from.domain).then_some(it.id))).try_collect().await
+        })
+        .await
+    }
+
+    async fn on_both_shelves(
+        &self,
+        ask: impl AsyncFn(Shelf) -> Result<BTreeSet<VersionId>>,
+    ) -> Result<BTreeSet<VersionId>> {
+        let both = self.source.unless_down(try_join(ask(Shelf::DeletedOriginals), ask(Shelf::DeletedCopies))).await?;
         let unknown = || Error::TimedOut(api::Error::Unavailable("the source does not say what it has deleted".into()));
         both.map(|(originals, copies)| &originals | &copies).ok_or_else(unknown)
     }
@@ -40,59 +70,124 @@ impl Run<'_> {
         Ok(orphans)
     }
 
-    /// Deletes those of the `orphans` whose originals have been `deleted`, and names the rest.
+    /// Lists both grids anew, with the whole series of the `copies` whose originals have been deleted. The source may have
+    /// deleted one because it has a newer version, which the first listing has missed.
     ///
-    /// The source may have deleted a version because it has a newer one, which the listing has missed. So both grids are
-    /// listed again, now that the evidence is in, and nothing is deleted until all that this shows has been copied.
-    pub async fn follow_deletions(&self, orphans: &[&Root], deleted: &BTreeSet<VersionId>) -> Result<()> {
-        let theirs = self.source_settings().await?;
-        let views: [View; 4] = [
-            &|root| Series::OfKey(root.key.clone()),
-            &Series::guessed,
-            &|root| Series::of(root, &self.settings),
-            &|root| Series::of(root, &theirs),
-        ];
-        let losing = orphans.iter().flat_map(|copy| views.map(|view| view(copy)));
-        let mut listed = self.list_whole(losing.collect()).await?;
-        let ids = |roots: &[Root]| BTreeSet::from_iter(roots.iter().map(|root| root.id));
-        let still_orphans = &ids(&listed.target) - &ids(&listed.source);
-        listed.target.retain(|root| !(deleted.contains(&root.id) && still_orphans.contains(&root.id)));
-        self.copy(&mut listed).await?;
-        if !self.has_copied_all(&listed) {
-            return Ok(());
+    /// A listing is not one moment. But whatever the source has as it begins is either listed, or has a new tombstone as it
+    /// ends. The copies that are to go are left out of `listed`, so that none keeps an older version from being copied.
+    pub async fn doom(&self, mut copies: Vec<Root>, listed: &mut Listed) -> Result<Doomed> {
+        let Some(any) = copies.first() else { return Ok(Doomed::default()) };
+        let (settings, time) = try_join(self.source_settings(), self.source.client.time_ms(&any.key)).await?;
+        let days = BTreeSet::from([time.saturating_sub(DAY_MS), time, time.saturating_add(DAY_MS)].map(Day::of));
+        let losing = self.with_views(&settings, |views| {
+            BTreeSet::from_iter(copies.iter().flat_map(|copy| views.map(|view| view(copy).listable())))
+        });
+        *listed = Listed::default();
+        let before = self.deleted_on(&days).await?;
+        *listed = self.list_whole(losing).await?;
+        if !listed.is_complete {
+            return Ok(Doomed::default());
         }
-        let survivors = views.map(|view| (view, survivors(&listed, view, &self.from)));
-        let delete = async |copy: &Root| {
-            if !deleted.contains(&copy.id) {
-                // A bucket's former record is no backup, and has no effect.
-                return Ok((!copy.key.is_reserved()).then(|| Synced::Lacking(copy.clone())));
-            }
-            let needed = survivors.iter().filter_map(|(view, all)| all.get(&view(copy)));
-            match needed.map(|survivors| survivors.successor_of(copy)).collect::<Option<Vec<_>>>() {
-                Some(successors) => self.delete(copy, successors).await,
-                None => Ok(Some(Synced::Last(copy.clone()))),
-            }
-        };
-        let recorded = BTreeSet::from_iter(listed.target.iter().map(|root| &root.key).filter(|key| key.is_reserved()));
-        for copy in orphans.iter().filter(|copy| deleted.contains(&copy.id) && !recorded.contains(&copy.key)) {
-            self.spare_if_in_use(copy).await?;
-        }
-        let is_due = |copy: &Root| still_orphans.contains(&copy.id) && !self.is_spared(copy);
-        let orphans = Vec::from_iter(orphans.iter().filter(|copy| is_due(copy)));
-        each(&orphans, |copy| async { self.settle(copy, delete(copy).await) }.boxed_local()).await
+        let (at_source, at_target) = (ids(&listed.source), ids(&listed.target));
+        let is_known = |id| [&before, &at_source, &at_target].iter().any(|known| known.contains(id));
+        let is_overtaken = !self.deleted_on(&days).await?.iter().all(is_known);
+
+        copies.retain(|copy| at_target.contains(&copy.id) && !at_source.contains(&copy.id));
+        copies.sort_by(|a, b| (&a.key, a.order()).cmp(&(&b.key, b.order())));
+        let going = ids(&copies);
+        listed.target.retain(|root| !going.contains(&root.id));
+        Ok(Doomed { copies, settings, is_overtaken })
     }
 
-    async fn delete(&self, copy: &Root, mut successors: Vec<&Root>) -> Result<Option<Synced>> {
-        successors.dedup();
-        for displacement in Displacement::all_of(&[copy], &successors) {
+    /// Every way in which somebody may take versions for one series.
+    fn with_views<T>(&self, theirs: &api::DomainSettings, act: impl FnOnce([View; 4]) -> T) -> T {
+        act([
+            &|root| Series::OfKey(root.key.clone()),
+            &Series::stated,
+            &|root| Series::of(root, &self.settings),
+            &|root| Series::of(root, theirs),
+        ])
+    }
+
+    /// Deletes the doomed copies, and names those that must stay. All that `listed` shows must have been copied.
+    pub async fn follow_deletions(&self, doomed: &Doomed, listed: &Listed) -> Result<()> {
+        let (at_source, mut staying) = (ids(&listed.source), BTreeMap::<_, Vec<_>>::new());
+        listed.target.iter().for_each(|root| staying.entry(&root.key).or_default().push(root));
+        let losses = self.with_views(&doomed.settings, |views| {
+            let survivors = views.map(|view| (view, survivors(listed, view, &self.from)));
+            let successors_of = |copy: &Root| -> Result<Vec<&Root>, Spared> {
+                let needed = survivors.iter().filter_map(|(view, all)| all.get(&view(copy)));
+                let found = needed.map(|survivors| survivors.successor_of(copy)).collect::<Option<Vec<_>>>();
+                let found = found.ok_or(Synced::Last as Spared)?;
+                let is_in_its_key = |it: &&Root| it.key == copy.key && grade(it).may_displace(grade(copy));
+                match doomed.is_overtaken && Series::may_span_keys(copy) && !found.iter().any(is_in_its_key) {
+                    true => Err(Synced::Overtaken),
+                    false => Ok(found),
+                }
+            };
+            Vec::from_iter(doomed.copies.chunk_by(|a, b| a.key == b.key).map(|copies| {
+                let staying = staying.get(&copies[0].key).map_or(&[][..], Vec::as_slice);
+                Loss::of(copies, staying, &at_source, successors_of)
+            }))
+        });
+        each(&losses, |loss| self.delete(loss).boxed_local()).await
+    }
+
+    async fn delete(&self, Loss { going, successors, spared }: &Loss<'_>) -> Result<()> {
+        spared.iter().for_each(|&(copy, why)| (self.report)(why(copy.clone())));
+        let displacements = Displacement::all_of(going, successors);
+        for (displacement, copies) in displacements.into_iter().zip(going.chunks(api::MAX_DISPLACED)) {
             let displace = Some(Displacement { is_copied: true, ..displacement }.into());
-            match self.target.send_deletion(&copy.key, Change { displace, ..Change::default() }).await {
+            match self.target.send_deletion(&copies[0].key, Change { displace, ..Change::default() }).await {
+                Ok(()) => copies.iter().for_each(|&copy| (self.report)(Synced::Deleted(copy.clone()))),
                 // A successor has just gone. The next run judges again.
-                Err(Error::Refused(api::Error::Conflict)) => return Ok(None),
-                outcome => outcome?,
+                Err(Error::Refused(api::Error::Conflict)) => break,
+                Err(error) => return self.settle(copies[0], Err(error)),
             }
         }
-        Ok(Some(Synced::Deleted(copy.clone())))
+        Ok(())
+    }
+}
+
+/// Makes the report of a doomed copy that stays.
+type Spared = fn(Root) -> Synced;
+
+/// What one key loses.
+#[derive(Default)]
+struct Loss<'a> {
+    /// The oldest first.
+    going: Vec<&'a Root>,
+    successors: Vec<&'a Root>,
+    spared: Vec<(&'a Root, Spared)>,
+}
+
+impl<'a> Loss<'a> {
+    /// A delete marker stays if it hides an object that stays, unless the source has that too. Then its deletion has been
+    /// undone there, and it succeeds the marker.
+    fn of(
+        doomed: &'a [Root],
+        staying: &[&'a Root],
+        at_source: &BTreeSet<VersionId>,
+        successors_of: impl Fn(&Root) -> Result<Vec<&'a Root>, Spared>,
+    ) -> Self {
+        let mut staying = BTreeMap::from_iter(staying.iter().map(|root| (root.order(), *root)));
+        let (mut loss, mut successors) = (Self::default(), BTreeMap::new());
+        for copy in doomed {
+            let beneath = staying.range(..copy.order()).next_back().map(|(_, root)| *root);
+            let hidden = beneath.filter(|beneath| copy.is_delete_marker() && !beneath.is_delete_marker());
+            let must_hide = hidden.is_some_and(|hidden| !at_source.contains(&hidden.id));
+            match if must_hide { Err(Synced::Hiding as Spared) } else { successors_of(copy) } {
+                Ok(found) => {
+                    successors.extend(found.into_iter().chain(hidden).map(|root| ((&root.key, root.version), root)));
+                    loss.going.push(copy);
+                }
+                Err(why) => {
+                    staying.insert(copy.order(), copy);
+                    loss.spared.push((copy, why));
+                }
+            }
+        }
+        Self { successors: successors.into_values().collect(), ..loss }
     }
 }
 

@@ -34,8 +34,7 @@ impl Client {
                 has_copies = true;
                 let mut is_known = owner.versions(&copy.key, false).await?.iter().any(|root| root.id == copy.id);
                 for shelf in [Shelf::DeletedOriginals, Shelf::DeletedCopies] {
-                    is_known =
-                        is_known || tombstones(owner, info.domain, shelf, "", &[&copy]).await?.contains(&copy.id);
+                    is_known = is_known || !tombstones(owner, info.domain, shelf, "", &[&copy]).await?.is_empty();
                 }
                 if is_known {
                     return Ok(false);

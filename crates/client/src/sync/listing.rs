@@ -12,7 +12,7 @@ use crate::{Client, Error, Result};
 /// Each series takes a call of its own. For more than these, the pages of a full listing are fewer.
 const MAX_SERIES_APART: usize = 1000;
 
-#[derive(Clone)]
+#[derive(Default)]
 pub(super) struct Listed {
     pub source: Vec<Root>,
     /// Whether every supernode of the source has answered.
@@ -92,16 +92,16 @@ impl Run<'_> {
             }
             let list = |series: &Series| match series {
                 Series::OfKey(key) => client.list_one(key, true).boxed(),
-                Series::Under(own) => client.list(max_by_key(own, prefix, |it| it.len()), true).boxed(),
+                Series::Under(own, _) => client.list(max_by_key(own, prefix, |it| it.len()), true).boxed(),
             };
             let fresh: Vec<_> = stream::iter(series).flat_map_unordered(KEYS_AT_ONCE, list).try_collect().await?;
-            let joint = Vec::from_iter(series.range(Series::Under(String::new())..));
+            let joint = Vec::from_iter(series.range(Series::Under(String::new(), None)..));
             roots.retain(|root| {
                 root.key.is_reserved()
                     || !series.contains(&Series::OfKey(root.key.clone()))
                         && !joint
                             .iter()
-                            .any(|it| matches!(it, Series::Under(own) if root.key.as_str().starts_with(own)))
+                            .any(|it| matches!(it, Series::Under(own, _) if root.key.as_str().starts_with(own)))
             });
             roots.extend(fresh.into_iter().filter(|root| root.domain == domain && is_chosen(root, prefix)));
             roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
@@ -121,7 +121,7 @@ impl Run<'_> {
     /// The versions that the target lacks because it has deleted their copies. If it only followed the grid of the original
     /// in that, that grid alone may bring them back.
     async fn deleted_at_target(&self, source: &[Root], target: &[Root]) -> Result<BTreeSet<VersionId>> {
-        let present = BTreeSet::from_iter(target.iter().map(|root| root.id));
+        let present = ids(target);
         let is_lacking = |root: &&Root| !self.options.again && !root.key.is_reserved() && !present.contains(&root.id);
         let lacking = Vec::from_iter(source.iter().filter(is_lacking));
         let is_of_a_third =
@@ -130,20 +130,24 @@ impl Run<'_> {
         let on = |shelf, roots| tombstones(self.target, self.to.domain, shelf, &self.options.prefix, roots);
         let (own, followed) =
             try_join(on(Shelf::DeletedCopies, &lacking), on(Shelf::DeletedOriginals, &of_a_third)).await?;
-        Ok(&own | &followed)
+        Ok(&ids(&own) | &ids(&followed))
     }
 }
 
-/// Those of `roots` that have a tombstone on this shelf. They are buckets' records, or lie under `prefix`. Each page begins
-/// at a key that is of interest.
+pub(super) fn ids(roots: &[Root]) -> BTreeSet<VersionId> {
+    roots.iter().map(|root| root.id).collect()
+}
+
+/// The tombstones that `roots` have on this shelf. They are buckets' records, or lie under `prefix`. Each page begins at a
+/// key that is of interest.
 pub(super) async fn tombstones(
     client: &Client,
     domain: Domain,
     shelf: Shelf,
     prefix: &str,
     roots: &[&Root],
-) -> Result<BTreeSet<VersionId>> {
-    let (wanted, mut found) = (BTreeSet::from_iter(roots.iter().map(|root| (&root.key, root.id))), BTreeSet::new());
+) -> Result<Vec<Root>> {
+    let (wanted, mut found) = (BTreeSet::from_iter(roots.iter().map(|root| (&root.key, root.id))), Vec::new());
     for (prefix, are_records) in [(records_for(prefix), true), (prefix.to_owned(), false)] {
         let mut request = ListRequest { prefix, shelf, all_versions: true, ..ListRequest::default() };
         'keys: for (key, _) in wanted.iter().filter(|(key, _)| key.is_reserved() == are_records) {
@@ -151,7 +155,7 @@ pub(super) async fn tombstones(
                 request.after = request.after.max(Some((Key::clone(key), Version(0))));
                 let page = client.list_page(&request).await?;
                 let is_wanted = |it: &&Root| it.domain == domain && wanted.contains(&(&it.key, it.id));
-                found.extend(page.roots.iter().filter(is_wanted).map(|it| it.id));
+                found.extend(page.roots.iter().filter(is_wanted).cloned());
                 let Some(last) = page.roots.last().filter(|_| page.more) else { break 'keys };
                 request.resume_after(last);
             }

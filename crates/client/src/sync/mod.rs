@@ -6,7 +6,6 @@
 //! blocks of. `series` leaves out what the target's policies would delete, `order` places each copy, and `deletions`
 //! comes last. No state outlives a run, other than in the two grids.
 
-mod buckets;
 mod deletions;
 mod domains;
 mod listing;
@@ -21,11 +20,7 @@ mod unfinished;
 mod versions;
 mod window;
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeSet,
-    sync::Arc,
-};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -58,8 +53,7 @@ pub struct SyncOptions {
     pub again: bool,
     /// Whether a version goes back to the grid to which it was first written, if that lacks it.
     pub returns: bool,
-    /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then copied only
-    /// with `deletions`.
+    /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then not copied.
     pub is_deletion: fn(&Root, Option<&Root>) -> bool,
     /// Given an original, and its copy that has a hold of its own, the annotation that the copy is to have, and until
     /// when it is held at least. The flag says whether the part of its hold that was copied may be lifted.
@@ -123,7 +117,7 @@ pub enum Synced {
     /// This copy has been given its original's new lock, hold or annotation.
     Updated(Root),
     Deleted(Root),
-    /// The source lacks this copy's original, but the copy is locked or held, or is the record of such a copy's bucket.
+    /// The source lacks this copy's original, but the copy is locked or held.
     Locked(Root),
     /// This copy stays, since the source lacks its original and has no record of deleting it.
     Lacking(Root),
@@ -131,8 +125,12 @@ pub enum Synced {
     Last(Root),
     /// This copy's original has been deleted. It stays, since the target has refused a version, perhaps for lack of room.
     Waiting(Root),
-    /// The source has deleted this record's bucket, but the target has versions there that it has not.
-    InUse(Root),
+    /// This copy's original has been deleted. It stays until the next run, since this one may have missed its successor.
+    Overtaken(Root),
+    /// The original of this delete marker has been deleted. It stays, since it hides an object that the source lacks.
+    Hiding(Root),
+    /// The source has deleted this record's bucket. It stays, since the target's clients may write to it at any moment.
+    Bucket(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -158,8 +156,6 @@ struct Run<'a> {
     has_left_out: Cell<bool>,
     /// The target has refused one as it does if its quota is used up.
     may_be_full: Cell<bool>,
-    /// The keys of the buckets' records that stay as they are, since the target has versions there.
-    buckets_in_use: RefCell<BTreeSet<Key>>,
 }
 
 impl Client {
@@ -190,7 +186,6 @@ impl Client {
             resumed,
             has_left_out: Cell::default(),
             may_be_full: Cell::default(),
-            buckets_in_use: RefCell::default(),
         };
         tokio::select! {
             biased;
@@ -204,25 +199,24 @@ impl Client {
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
         let mut listed = self.list_whole(BTreeSet::new()).await?;
-        let Plan { outdated, orphans, lacks_a_salt, missing: _ } = self.plan(&listed);
+        let Plan { outdated, orphans, deleted_buckets, lacks_a_salt, missing: _ } = self.plan(&listed);
         self.update_all(outdated).await?;
         self.disown_orphans(listed.is_complete).await?;
-        let orphans = Vec::from_iter(self.unlocked(orphans).await?.into_iter().cloned());
-        let orphans = Vec::from_iter(&orphans);
+        deleted_buckets.into_iter().for_each(|record| (self.report)(Synced::Bucket(record.clone())));
+        let orphans = self.unlocked(orphans).await?;
         let deleted = self.deleted_at_source(&orphans).await?;
-        // A copy that is about to go must not keep an older version from being copied.
-        listed.target.retain(|root| !deleted.contains(&root.id));
+        let (doomed, lacking): (_, Vec<_>) = orphans.into_iter().cloned().partition(|copy| deleted.contains(&copy.id));
+        let doomed = self.doom(doomed, &mut listed).await?;
         try_join(self.copy(&mut listed), self.mend()).await?;
         if lacks_a_salt {
             let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";
             return Err(Error::Refused(api::Error::Denied(why.into())));
         }
-        if !orphans.is_empty() && self.has_copied_all(&listed) {
-            drop(listed);
-            self.follow_deletions(&orphans, &deleted).await?;
+        if listed.is_complete && !self.has_left_out.get() {
+            lacking.into_iter().for_each(|copy| (self.report)(Synced::Lacking(copy)));
+            self.follow_deletions(&doomed, &listed).await?;
         } else if self.may_be_full.get() {
-            let waiting = orphans.into_iter().filter(|copy| deleted.contains(&copy.id) && !copy.key.is_reserved());
-            waiting.for_each(|copy| (self.report)(Synced::Waiting(copy.clone())));
+            doomed.copies.into_iter().for_each(|copy| (self.report)(Synced::Waiting(copy)));
         }
         Ok(())
     }
@@ -231,15 +225,10 @@ impl Run<'_> {
         plan::make(listed, &self.from, &self.to, self.options)
     }
 
-    fn has_copied_all(&self, listed: &Listed) -> bool {
-        listed.is_complete && !self.has_left_out.get()
-    }
-
     /// Copies the missing versions that the target's policies would keep, and adds the copies to `listed`. If some fail,
     /// those policies may keep older ones instead.
     async fn copy(&self, listed: &mut Listed) -> Result<()> {
         let mut missing = Vec::from_iter(self.plan(listed).missing.into_iter().cloned());
-        self.spare_buckets_in_use(&mut missing).await?;
         self.disown_returning(&mut missing).await?;
         loop {
             let expired = self.expired(listed, &missing).await?;

@@ -14,6 +14,8 @@ pub(super) struct Plan<'a> {
     pub outdated: Vec<(&'a Root, &'a Root)>,
     /// The copies whose originals the source lacks, if deletions are to follow.
     pub orphans: Vec<&'a Root>,
+    /// The target's newest record of each bucket that the source has deleted, if deletions are to follow.
+    pub deleted_buckets: Vec<&'a Root>,
     /// Some version is left out because the target's domain does not have its salt.
     pub lacks_a_salt: bool,
 }
@@ -58,7 +60,12 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         let domains = to.salts().filter_map(|salt| from.salt_of_grid().domain_with(salt));
         let is_alone = BTreeSet::from_iter(domains) == BTreeSet::from([from.domain]);
         let is_ours = |copy: &&Root| comes_from(copy, from) && (is_alone || from.has_salt(copy.salt));
-        plan.orphans.extend(unmatched.into_values().filter(is_ours));
+        plan.orphans.extend(unmatched.into_values().filter(is_ours).filter(|copy| !copy.key.is_reserved()));
+        let theirs =
+            BTreeMap::from_iter(listed.source.iter().filter(|it| it.key.is_reserved()).map(|it| (&it.key, it)));
+        let is_deleted =
+            |record: &&Root| theirs.get(&record.key).is_none_or(|theirs| (options.is_deletion)(theirs, Some(record)));
+        plan.deleted_buckets.extend(records.values().filter_map(|all| newest(all)).filter(is_ours).filter(is_deleted));
     }
     plan
 }
@@ -68,7 +75,11 @@ fn is_held_back(root: &Root, there: &[&Root], options: &SyncOptions) -> bool {
     let Some(bucket) = root.key.as_str().strip_prefix(BUCKET_KEYS) else { return false };
     !is_under(&format!("{bucket}/"), &options.target_prefix)
         || there.iter().any(|record| !record.is_copy())
-        || !options.deletions && (options.is_deletion)(root, there.iter().copied().max_by_key(|record| record.order()))
+        || (options.is_deletion)(root, newest(there))
+}
+
+fn newest<'a>(versions: &[&'a Root]) -> Option<&'a Root> {
+    versions.iter().copied().max_by_key(|root| root.order())
 }
 
 /// Whether `root` is a copy of a version that was first written to this grid.

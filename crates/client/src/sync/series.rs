@@ -10,27 +10,38 @@ use crate::{Error, Result, Wholeness};
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Series {
     OfKey(Key),
-    /// Keys that begin with this.
-    Under(String),
+    /// Keys that begin with this: all of them, or those that state this series.
+    Under(String, Option<String>),
 }
 
 impl Series {
     pub fn of(root: &Root, settings: &DomainSettings) -> Self {
         match settings.policy_of(root) {
-            Some((prefix, policy)) if policy.together => Self::Under(prefix.into()),
+            Some((prefix, policy)) if policy.together => Self::Under(prefix.into(), None),
             _ => Self::OfKey(root.key.clone()),
         }
     }
 
-    /// The backups whose keys are alike up to a date or a last number. Somebody may expire those together, without a policy.
-    pub fn guessed(root: &Root) -> Self {
-        let is_digit = |it: char| it.is_ascii_digit();
-        let key = root.key.as_str();
-        let stem = root.key.before_moment().or_else(|| Some(key[..key.rfind(is_digit)?].trim_end_matches(is_digit)));
-        match (stem, root.facts.kind) {
-            (Some(stem), Kind::Stream | Kind::Directory) => Self::Under(stem.into()),
-            _ => Self::OfKey(root.key.clone()),
+    /// The series that its writer has stated. Somebody may expire that together, without a policy. Only one that goes by
+    /// its keys' dates tells what those keys begin with.
+    pub fn stated(root: &Root) -> Self {
+        let name = root.job_name();
+        match name.split_once('*') {
+            _ if !Self::may_span_keys(root) => Self::OfKey(root.key.clone()),
+            _ if name != root.key.job_name() => Self::Under(String::new(), Some(name)),
+            Some((start, _)) => Self::Under(start.into(), Some(name.clone())),
+            None => Self::OfKey(root.key.clone()),
         }
+    }
+
+    /// Whether a version of another key can take its place. An S3 object stands alone.
+    pub fn may_span_keys(root: &Root) -> bool {
+        matches!(root.facts.kind, Kind::Stream | Kind::Directory)
+    }
+
+    /// What must be listed to find all of it.
+    pub fn listable(self) -> Self {
+        if let Self::Under(start, _) = self { Self::Under(start, None) } else { self }
     }
 }
 

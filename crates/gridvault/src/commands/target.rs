@@ -79,7 +79,11 @@ impl LastKnownArg {
     pub async fn look_up(&self, scope: &Scope, key: &Key, version: &VersionArg) -> anyhow::Result<Root> {
         let version = version.resolve(scope, key, self.last_known).await.map_err(|error| self.advise(error))?;
         if !self.last_known {
-            return scope.look_up(key, version).await.map_err(|error| self.advise(error));
+            let root = scope.look_up_even_a_marker(key, version).await.map_err(|error| self.advise(error))?;
+            if version.is_none() {
+                scope.client.confirm_as_newest(&root).await.map_err(|error| self.advise(error))?;
+            }
+            return Ok(refuse_marker(root)?);
         }
         let root = refuse_marker(scope.client.look_up_last_known(key, version).await?)?;
         note(format_args!("Going by the last known log: {}, of {}.", named(&root), rfc3339(root.time_ms)));

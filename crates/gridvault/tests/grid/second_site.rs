@@ -140,3 +140,32 @@ fn the_token_that_has_copied_a_set_id_program_is_not_its_writer() {
     assert!(first.run("--config second.toml restore root refused").exits(1).stderr.contains("--set-id"));
     first.shell("gridvault --config second.toml restore root kept --set-id keep && test -u kept/true").succeeds();
 }
+
+#[test]
+fn get_names_both_versions_if_only_a_wrong_date_says_which_is_the_newest() {
+    let (first, second) = two_grids();
+    let restart = |grid: &Grid, clock: &str| {
+        grid.local("down").succeeds();
+        grid.shell(&crate::clocks::with_clock(clock, "local up --dir grid")).succeeds();
+    };
+    let get =
+        |grid: &Grid, option: &str| String::from_utf8(grid.run(&format!("get db {option}")).succeeds().stdout).unwrap();
+    restart(&first, "+1h");
+    first.run("put db -- echo monday").succeeds();
+    restart(&first, "+0");
+    first.run("put db -- echo tuesday").succeeds();
+    assert_eq!(get(&first, ""), "tuesday\n");
+    second.run("put db -- echo wednesday").succeeds();
+    [&first, &second].into_iter().for_each(|grid| restart(grid, "+2h"));
+    let syncs = "gridvault --config second.toml sync --to first.toml && gridvault sync --to second.toml";
+    first.shell(syncs).succeeds();
+    for grid in [&first, &second] {
+        let said = grid.run("get db").exits(1).stderr;
+        let named = said.split(" version ").skip(1).map(|rest| rest.split(',').next().unwrap());
+        let read = |version| get(grid, &format!("--version {version}"));
+        assert_eq!(String::from_iter(named.map(read)), "tuesday\nwednesday\n", "{said}");
+    }
+    first.run("put db -- echo thursday").succeeds();
+    first.shell(syncs).succeeds();
+    assert_eq!([&first, &second].map(|grid| get(grid, "")), ["thursday\n"; 2]);
+}

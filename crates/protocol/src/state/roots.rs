@@ -189,7 +189,10 @@ impl Roots {
 
     pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize, access: &Access) -> Listing {
         let sees = |domain| by.readable().sees(domain);
-        let buried = |table| listed(table, by, request, |_, it: &Tombstone| sees(it.domain), Tombstone::listed);
+        let is_shown = |_: &Key, it: &Tombstone| {
+            sees(it.domain) && (request.days.is_empty() || request.days.contains(&Day::of(it.deleted_ms)))
+        };
+        let buried = |table| listed(table, by, request, is_shown, Tombstone::listed);
         let roots = match request.shelf {
             Shelf::Versions => return self.list_versions(by, request, max_bytes),
             Shelf::Digests => {

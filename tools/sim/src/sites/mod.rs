@@ -9,9 +9,9 @@ mod unchecked;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::BoxFuture};
 use gridvault_api::{
-    AdminCommand, DEFAULT_DOMAIN, Deletion, DomainChange, Gateway, KeptPolicy, NewToken, Role, Root, Token,
+    AdminCommand, DEFAULT_DOMAIN, Deletion, DomainChange, Gateway, KeptPolicy, Listing, NewToken, Role, Root, Token,
     expiry::{PROBATION, Policy},
 };
 use gridvault_block::Salt;
@@ -23,7 +23,7 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tracing::level_filters::LevelFilter;
 
-use self::unchecked::Unchecked;
+use self::unchecked::{PageHook, Unchecked};
 use crate::{
     Check, access,
     grid::{Grid, Shape, within},
@@ -106,12 +106,21 @@ impl Site {
             let new = NewToken { request: 1, name, role, prefix, domain, longest_lock, room_bytes };
             tokens.insert(role, access::issue(&operator, new).await.map_err(|error| error.to_string())?);
         }
-        Ok(Self { grid: grid.clone(), client: client_of(operator.clone()), operator, tokens })
+        Ok(Self { grid: grid.clone(), client: client_of(operator.clone(), None), operator, tokens })
     }
 
     /// A new client. Those of one role have the same token.
     pub fn client_as(&self, role: Role) -> Client {
-        client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.tokens[&role].clone()))
+        client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.tokens[&role].clone()), None)
+    }
+
+    /// A reader whose listings come one root at a time, and wait for `after_each` in between.
+    pub fn slow_lister(
+        &self,
+        after_each: impl Fn(&Listing) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) -> Client {
+        let user = User::new(&self.grid, "user", TIMEOUT).with_token(self.tokens[&Role::Read].clone());
+        client_of(user, Some(Arc::new(after_each)))
     }
 
     /// Bytes that no other call returns.
@@ -244,8 +253,8 @@ impl Site {
     }
 }
 
-fn client_of(user: User) -> Client {
-    user.client.clone().sibling(move |node| Ok(Arc::new(Unchecked(user.link(node))) as Arc<dyn Gateway>))
+fn client_of(user: User, hook: Option<PageHook>) -> Client {
+    user.client.clone().sibling(move |node| Ok(Arc::new(Unchecked(user.link(node), hook.clone())) as Arc<dyn Gateway>))
 }
 
 #[track_caller]

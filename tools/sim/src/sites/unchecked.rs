@@ -1,7 +1,10 @@
 //! A link whose calls pass through the network, its faults and the guard, but not through the transcript, which knows only
 //! one grid's blocks and versions.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, GridInfo, GridTime, IsAwaited, Key,
     ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Root, RootRequest, Status,
@@ -11,7 +14,11 @@ use gridvault_block::{Address, Block, Epoch, Receipt};
 
 use crate::link::Link;
 
-pub(super) struct Unchecked(pub Link);
+/// Is shown each page of a listing before the client is.
+pub type PageHook = Arc<dyn Fn(&Listing) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// With a hook, each page of several keys has one root.
+pub(super) struct Unchecked(pub Link, pub Option<PageHook>);
 
 macro_rules! forward {
     ($link:expr, $call:ident($($argument:expr),*)) => {
@@ -84,7 +91,11 @@ impl BlockApi for Unchecked {
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        forward!(self, list(request))
+        let Some(hook) = self.1.as_ref().filter(|_| !request.for_one_key) else { return forward!(self, list(request)) };
+        let request = ListRequest { limit: 1, ..request };
+        let page = forward!(self, list(request))?;
+        hook(&page).await;
+        Ok(page)
     }
 }
 

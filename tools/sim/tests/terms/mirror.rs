@@ -1,6 +1,13 @@
 //! R23: a mirror does not follow its source into a fault.
 
-use std::time::Duration;
+use std::{
+    cell::RefCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join;
 use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, ListRequest, Role, Until, Version};
@@ -64,6 +71,41 @@ fn r23_no_deletion_follows_if_a_version_expires_while_it_is_copied() {
         };
         let (reports, ()) = join(mirror(first, second), overtake).await;
         assert!(reports.is_empty(), "{reports:?}");
+        assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Deleted(_)]));
+    });
+}
+
+/// Each backup has a key that sorts before that of the one which it replaces, and comes just as a listing has passed its place.
+#[test]
+fn r23_a_mirror_keeps_a_series_whose_every_listing_is_overtaken() {
+    const LAST: u8 = b'y';
+    let night = |letter: u8| key(&format!("night-{}", char::from(letter)));
+    let nights = async |site: &Site| site.versions().await.iter().filter(|it| !it.key.as_str().ends_with('-')).count();
+    sites().run(async |first, second| {
+        let copied = first.add_version("night-z").await;
+        sync(first, second).await;
+        first.add_version(night(LAST).as_str()).await;
+        first.delete(&copied).await;
+        for letter in b'k'..LAST {
+            first.add_version(&format!("{}-", night(letter))).await;
+        }
+        let (writer, newest) = (first.client_as(Role::Write), Arc::new(AtomicU8::new(LAST)));
+        let reader = first.slow_lister(move |page| {
+            let old = newest.load(Relaxed);
+            let has_passed = page.roots.iter().any(|root| root.key.as_str() == format!("{}-", night(old - 1)));
+            newest.fetch_sub(has_passed.into(), Relaxed);
+            let writer = writer.clone();
+            Box::pin(async move {
+                if has_passed {
+                    writer.put_bytes(&night(old - 1), vec![old], PutOptions::default()).await.unwrap();
+                    writer.remove(&night(old), None).await.unwrap();
+                }
+            })
+        });
+        let (options, reports) = (SyncOptions { deletions: true, ..SyncOptions::default() }, RefCell::new(Vec::new()));
+        reader.sync_to(&second.client, &options, &|synced| reports.borrow_mut().push(synced)).await.unwrap();
+        assert_eq!((nights(first).await, nights(second).await), (1, 1));
+        assert!(matches!(reports.borrow().last(), Some(Synced::Overtaken(copy)) if copy.id == copied.id));
         assert!(matches!(mirror(first, second).await[..], [Synced::Copied(_), Synced::Deleted(_)]));
     });
 }
@@ -208,9 +250,9 @@ fn a_sync_overwrites_the_annotation_neither_of_an_own_hold_nor_of_a_returned_ver
 }
 
 #[test]
-fn r23_a_mirror_keeps_the_last_copy_of_numbered_keys_that_no_policy_joins() {
+fn r23_a_mirror_keeps_the_last_copy_of_dated_keys_that_no_policy_joins() {
     sites().run(async |first, second| {
-        let (older, _) = join(first.add_version("dump-1.sql"), first.add_version("dump-2.sql")).await;
+        let (older, _) = join(first.add_version("dump-2027-01-01.sql"), first.add_version("dump-2027-01-02.sql")).await;
         sync(first, second).await;
         join(first.delete(&older), second.delete(&second.versions().await[1])).await;
         assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));

@@ -22,6 +22,7 @@ use crate::commands::console::{count, escaped, named, note, pace, print};
 pub struct Tally {
     json: bool,
     deletions: bool,
+    follows: bool,
     /// The target's configuration.
     to: String,
     began: Instant,
@@ -41,6 +42,12 @@ pub struct Counts {
     locked: usize,
     /// Copies that a mirror keeps, though the source lacks their originals.
     kept: usize,
+    /// Delete markers that a mirror keeps for the objects that they hide.
+    hiding: usize,
+    /// Buckets that the source has deleted.
+    buckets: usize,
+    /// Copies that a mirror is to delete in its next run.
+    overtaken: usize,
     /// Copies that a mirror is to delete once it has taken all others.
     waiting: usize,
     pub failed: usize,
@@ -61,6 +68,7 @@ impl Tally {
         Self {
             json: args.json,
             deletions: args.deletions,
+            follows: args.follow,
             to: args.to.display().to_string(),
             began: Instant::now(),
             traffic,
@@ -104,10 +112,23 @@ impl Tally {
                            so it is kept. `sync --deletions --again` copies those anew";
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
-            Synced::InUse(root) => {
-                let why = "the source has deleted this bucket, but the target has versions of its own in it, or copies \
-                           that stay, so it is kept. Remove those, or set its versioning at the target to keep it";
-                ("kept", &mut counts.kept, root, Some(why.into()))
+            Synced::Overtaken(root) => {
+                let why = "the source has deleted it, but has also deleted others while it was listed. The copy is kept \
+                           until a run is sure to have seen what has taken its place";
+                ("overtaken", &mut counts.overtaken, root, Some(why.into()))
+            }
+            Synced::Hiding(root) => ("hiding", &mut counts.hiding, root, None),
+            Synced::Bucket(root) => {
+                if !self.follows {
+                    let (bucket, removal) =
+                        (root.key.configured_bucket().unwrap_or_default(), self.command("rm", &[], partner, root));
+                    self.warn(format_args!(
+                        "The source has deleted the bucket {}. A mirror keeps buckets; once nobody uses it, `{removal}` \
+                         removes it",
+                        escaped(bucket)
+                    ));
+                }
+                ("bucket", &mut counts.buckets, root, None)
             }
             Synced::Failed(root, error) => {
                 counts.denied += usize::from(matches!(error, gridvault_client::Error::Refused(Error::Denied(_))));
@@ -117,9 +138,8 @@ impl Tally {
         };
         *counter += 1;
         if let Some(error) = &error {
-            let wipe_bar = if io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
             let within = if domain == DEFAULT_DOMAIN { String::new() } else { format!(" (domain {domain})") };
-            note(format_args!("{wipe_bar}Cannot sync {}{within}: {error}", named(root)));
+            self.warn(format_args!("Cannot sync {}{within}: {error}", named(root)));
         }
         if self.json {
             // The last line is written to the same place, and its failure is reported.
@@ -130,16 +150,25 @@ impl Tally {
         }
     }
 
+    fn warn(&self, text: std::fmt::Arguments) {
+        let wipe_bar = if io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
+        note(format_args!("{wipe_bar}{text}"));
+    }
+
     /// The command that removes a copy from the target's `domain`.
     fn removal(&self, domain: &str, copy: &Root) -> String {
-        let version = copy.version.to_string();
-        let words = ["--config", &self.to, "rm", "--domain", domain, "--version", &version, "--", copy.key.as_str()];
+        self.command("rm", &["--version", &copy.version.to_string()], domain, copy)
+    }
+
+    /// A command on the key of `root`, in the target's `domain`.
+    fn command(&self, verb: &str, options: &[&str], domain: &str, root: &Root) -> String {
+        let words = [&["--config", &self.to, verb, "--domain", domain], options, &["--", root.key.as_str()]].concat();
         format!("gridvault {}", escaped(&shlex::try_join(words).unwrap_or_default()))
     }
 
     /// Fails if anything was left out.
     pub fn verdict(&self) -> anyhow::Result<()> {
-        let Counts { failed, kept, denied, unlisted, .. } = self.counts();
+        let Counts { failed, kept, denied, unlisted, overtaken, .. } = self.counts();
         let held_back = match self.deletions && denied > 0 {
             true => ", so no deletion follows. If the target is full, raise its quota, or `gridvault rm` copies there",
             false => "",
@@ -148,6 +177,10 @@ impl Tally {
         let failures = format!("{} could not be synced{held_back}", count(failed, "version"));
         match failed {
             _ if unlisted => Err(anyhow!("a supernode of the source is down, so its keys are left out; {failures}")),
+            0 if overtaken > 0 => {
+                let why = format!("{} could not be deleted yet; run it again", count(overtaken, "version"));
+                Err(Error::Unavailable(why).into())
+            }
             0 => Ok(()),
             _ if denied == failed => Err(Error::Denied(failures).into()),
             _ => Err(anyhow!(failures)),
@@ -161,8 +194,15 @@ impl Tally {
             line["sent_bytes"] = sent_bytes.into();
             return print(line).map(drop);
         }
-        let Counts { mended, updated, deleted, locked, .. } = counts;
-        let others = [("mended", mended), ("updated", updated), ("deleted", deleted), ("kept for their locks", locked)];
+        let Counts { mended, updated, deleted, locked, hiding, buckets, .. } = counts;
+        let others = [
+            ("mended", mended),
+            ("updated", updated),
+            ("deleted", deleted),
+            ("kept for their locks", locked),
+            ("kept to hide deleted objects", hiding),
+            ("kept as buckets", buckets),
+        ];
         let others =
             String::from_iter(others.iter().filter(|it| it.1 > 0).map(|(what, count)| format!(", {what} {count}")));
         let sent = pace(sent_bytes, self.began.elapsed());

@@ -79,7 +79,7 @@ fn no_write_at_the_second_site_frees_the_copied_versions_of_a_bucket_with_versio
     );
 
     first.run("sync remade --to second.toml --deletions").succeeds();
-    python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='remade')");
+    python(&second, "assert s3.get_bucket_versioning(Bucket='remade')['Status'] == 'Enabled'");
 }
 
 #[test]
@@ -183,25 +183,73 @@ fn what_the_second_site_asks_for_becomes_its_own_though_it_had_been_copied() {
     );
 }
 
+/// The second site's first write may come at any moment, so the bucket must be there even if it is empty.
 #[test]
-fn a_mirror_deletes_no_bucket_in_which_the_second_site_has_versions_of_its_own() {
+fn a_mirror_deletes_no_bucket_and_names_the_command_that_does() {
     let (first, second) = two_grids();
-    let sync = || first.run("sync --to second.toml --deletions");
+    let sync = || first.run("sync --to second.toml --deletions").succeeds().stderr;
     let enable = "s3.put_bucket_versioning(Bucket='books', VersioningConfiguration=dict(Status='Enabled'))";
-    let put = "s3.put_object(Bucket='books', Key='a')";
-    python(&first, &format!("s3.create_bucket(Bucket='books'); {enable}"));
-    sync().succeeds();
-    python(&second, put);
     let (delete, create) = ("s3.delete_bucket(Bucket='books')", "s3.create_bucket(Bucket='books')");
+    python(&first, &format!("{create}; {enable}; s3.create_bucket(Bucket='plain')"));
+    assert!(!sync().contains("bucket"));
     for (change, versions) in [delete, create, delete, create].into_iter().zip(2..) {
         python(&first, change);
-        assert_eq!(sync().exits(1).stderr.matches("has versions of its own").count(), 1);
-        python(&second, put);
+        assert_eq!(sync().matches("has deleted the bucket books").count(), 1);
+        python(&second, &"s3.put_object(Bucket='books', Key='a')\n".repeat(versions));
         assert_eq!(second.versions("books/a").len(), versions);
+        second.run("rm books/a").succeeds();
     }
-    second.run("rm books/a").succeeds();
-    sync().succeeds();
-    python(&second, "assert 'Status' not in s3.get_bucket_versioning(Bucket='books')");
+    python(&first, "s3.delete_bucket(Bucket='plain')");
+    let said = sync();
+    python(&second, "s3.head_bucket(Bucket='plain')");
+    for command in said.split('`').skip(1).step_by(2) {
+        first.shell(command).succeeds();
+    }
+    assert!(!sync().contains("bucket"));
+    python(
+        &second,
+        "assert [it['Name'] for it in s3.list_buckets()['Buckets']] == ['books']
+         assert 'Status' not in s3.get_bucket_versioning(Bucket='books')",
+    );
+}
+
+#[test]
+fn a_mirror_shows_a_deleted_object_again_only_if_its_source_does() {
+    let (first, second) = two_grids();
+    let sync = || first.run("sync --to second.toml --deletions").succeeds().stderr;
+    let shows = |keys: &str| {
+        python(
+            &second,
+            &format!("assert [it['Key'] for it in s3.list_objects_v2(Bucket='docs')['Contents']] == {keys}"),
+        );
+    };
+    let purge = |key: &str, kinds: &str| {
+        format!(
+            "listed = s3.list_object_versions(Bucket='docs', Prefix='{key}')
+             for it in sum((listed[kind] for kind in {kinds}), []): \
+                 s3.delete_object(Bucket='docs', Key='{key}', VersionId=it['VersionId'])"
+        )
+    };
+    python(
+        &first,
+        "s3.create_bucket(Bucket='docs')
+         s3.put_bucket_versioning(Bucket='docs', VersioningConfiguration={'Status': 'Enabled'})
+         for key in 'free', 'locked', 'rewritten', 'undone': \
+             s3.put_object(Bucket='docs', Key=key); s3.delete_object(Bucket='docs', Key=key)
+         s3.put_object(Bucket='docs', Key='rewritten')",
+    );
+    sync();
+    second.shell("for key in locked rewritten; do gridvault lock docs/$key --version 1 --for 1d; done").succeeds();
+    shows("['rewritten']");
+    for key in ["free", "locked", "rewritten"] {
+        python(&first, &purge(key, "['Versions', 'DeleteMarkers']"));
+    }
+    python(&first, &purge("undone", "['DeleteMarkers']"));
+    for _ in 0..2 {
+        assert!(sync().contains("kept to hide deleted objects 2"));
+        shows("['undone']");
+    }
+    assert_eq!([second.versions("docs/free"), second.versions("docs/rewritten")], [vec![], vec![1, 2]]);
 }
 
 #[test]
@@ -219,7 +267,7 @@ fn a_mirror_deletes_no_bucket_that_has_a_held_copy() {
     sync();
     python(&second, &format!("s3.get_object(Bucket='books', Key='a'); {}", hold("OFF")));
     sync();
-    python(&second, "assert not s3.list_buckets()['Buckets']");
+    python(&second, "assert 'Versions' not in s3.list_object_versions(Bucket='books')");
 }
 
 #[test]
