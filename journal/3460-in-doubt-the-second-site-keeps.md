@@ -48,3 +48,9 @@ cases, so `get` refuses and names both versions. Retention's test for this is to
 ahead would stop `get` for a year. A rival must be dated between two of the other grid's versions that contradict each other.
 That costs a lookup of the newest version one more call, for higher numbers, and at a second site a listing of the key.
 S3 and a mount cannot name two versions, and still go by the stored order.
+
+## An old lock
+
+0.2.0 did not note that a copy's lock had been extended ([2464](bugs/2464-an-old-lock-went-back-only-from-a-log.md)). Naming every
+longer lock would fail each sync back from a site that has changed its `--lock-for`, for as long as those locks last. So a new
+root notes that it came with its lock. A lock with neither mark is named, unless it has the length that its domain gives now.

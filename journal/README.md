@@ -261,6 +261,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1580 [An interrupted backup goes on](1580-an-interrupted-backup-goes-on.md)
 - 1581 [A backup's lists on tapes](1581-a-backups-lists-on-tapes.md)
 - 1582 [Jobs, threads, and sources that hang](1582-jobs-threads-and-sources-that-hang.md)
+- 3460 [In doubt the second site keeps, and says so](3460-in-doubt-the-second-site-keeps.md)
+- 3461 [What nobody has proved displaces nothing](3461-what-nobody-has-proved-displaces-nothing.md)
 - 3490 [A source's failure never passes for its end](3490-a-sources-failure-never-passes-for-its-end.md)
 - 3491 [Hard links and holes on shares](3491-hard-links-and-holes-on-shares.md)
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)

@@ -349,7 +349,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: g, domain: acme, severity: warning }
             exp_annotations:
-              summary: acme has backups that are suddenly all new or far smaller (1).
+              summary: acme has backups that are suddenly all new, far smaller or piling up (1).
       - eval_time: 65m
         alertname: GridvaultQuotaNearlyUsed
         exp_alerts:

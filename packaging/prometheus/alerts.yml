@@ -202,7 +202,7 @@ groups:
         expr: max by (job, domain) (gridvault_domain_flagged_jobs) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.domain }} has backups that are suddenly all new or far smaller ({{ $value }})."
+          summary: "{{ $labels.domain }} has backups that are suddenly all new, far smaller or piling up ({{ $value }})."
 
       - alert: GridvaultBackupsUnknown
         expr: max by (job) (gridvault_jobs_known) == 0

@@ -85,7 +85,8 @@ def tenants(entries: list[Entry], history: History) -> Promises:
         """It has a version that the policy no longer kept when a `gc` began, which has since ended."""
         applied = max((gc["start"] for gc in gcs if gc["end"] < listing["start"]), default=-NEVER)
         return any(
-            sum(w.get("version", 0) > version and w["end"] < applied for w in history.writes[key]) >= terms["keep_last"]
+            sum(w.get("version", 0) > version and w["end"] < applied and not w.get("piped") for w in history.writes[key])
+            >= terms["keep_last"]
             for key, version, _ in listing["listed"]
         )
 

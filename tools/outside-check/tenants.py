@@ -30,12 +30,16 @@ class Tenants(Feature):
         assert done["exit"] == 0, done
 
     def retained(self, rng: random.Random, _: int) -> None:
-        """The record allows a version's deletion once enough newer ones have been sent. Any other loss is a loss."""
-        key = "retained/nightly"
-        if len(self.attempts) >= KEEP_LAST and (version := self.attempts[-KEEP_LAST].get("version")):
-            self.calls.live.pop((key, version))
-            self.record.add(op="rm", key=key, version=version, exit=75, stderr="(the policy may delete it)")
-        self.attempts.append(self.calls.put(key, recipe(rng, rng.choice([100, MIB])), token="retained"))
+        """The record allows a version's deletion once enough newer ones have been sent, other than through a pipe.
+
+        Any other loss is a loss.
+        """
+        key, piped = "retained/nightly", rng.random() < 0.3
+        while not piped and sum(not each["piped"] for each in self.attempts[1:]) >= KEEP_LAST - 1:
+            if version := self.attempts.pop(0).get("version"):
+                self.calls.live.pop((key, version))
+                self.record.add(op="rm", key=key, version=version, exit=75, stderr="(the policy may delete it)")
+        self.attempts.append(self.calls.put(key, recipe(rng, rng.choice([100, MIB])), token="retained", piped=piped))
         self.calls.ls("retained/", token="retained")
 
     def capped(self, rng: random.Random, _: int) -> None:

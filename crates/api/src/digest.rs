@@ -28,11 +28,20 @@ pub struct Digest {
     /// The least and the greatest `locked_until_ms`.
     pub first_lock_ms: u64,
     pub last_lock_ms: u64,
+    /// Whether a copy [awaits its source](crate::Facts::awaits_source), and may yet be vouched for.
+    pub awaits_source: bool,
 }
 
 impl Digest {
     pub fn of_deleted(id: VersionId) -> Self {
-        Self { versions: 0, deleted: u128::from_le_bytes(id.0), locks: 0, first_lock_ms: u64::MAX, last_lock_ms: 0 }
+        Self {
+            versions: 0,
+            deleted: u128::from_le_bytes(id.0),
+            locks: 0,
+            first_lock_ms: u64::MAX,
+            last_lock_ms: 0,
+            awaits_source: false,
+        }
     }
 
     pub fn of(root: &Root, is_disowned: bool) -> Self {
@@ -51,6 +60,7 @@ impl Digest {
             locks: hash(root.locked_until_ms, &[]),
             first_lock_ms: root.locked_until_ms,
             last_lock_ms: root.locked_until_ms,
+            awaits_source: root.facts.awaits_source && !is_disowned,
         }
     }
 
@@ -76,6 +86,7 @@ impl FromIterator<(Day, Digest)> for Digests {
                 locks: sum.locks.wrapping_add(part.locks),
                 first_lock_ms: sum.first_lock_ms.min(part.first_lock_ms),
                 last_lock_ms: sum.last_lock_ms.max(part.last_lock_ms),
+                awaits_source: sum.awaits_source || part.awaits_source,
             };
         }
         Self(days)

@@ -58,7 +58,7 @@ impl Facts {
 
     /// Whether the writer vouches for the version. No deleter lets any other take the place of one that is sound.
     pub fn is_sound(&self) -> bool {
-        self.completeness == Completeness::Complete && self.doubt.is_none()
+        self.completeness == Completeness::Complete && self.doubt.is_none() && !self.is_unproved
     }
 
     /// Refuses facts that contradict each other.
@@ -222,6 +222,12 @@ pub struct SignedTime {
 impl SignedTime {
     /// How far a writer's own word can move its start back.
     pub const MAX_LATE_MS: u64 = 3_600_000;
+
+    /// Whether the backup began earlier than it can prove. It is then [unproved](Facts::is_unproved), since it would pass
+    /// for newer than those that began after it.
+    pub fn is_too_late(&self) -> bool {
+        self.late_ms > Self::MAX_LATE_MS
+    }
 
     /// The time at which the backup began. Call it after [`Self::check`], since the signature does not hold for that.
     pub fn moved_back(self) -> Self {

@@ -116,7 +116,7 @@ pub struct Run {
     pub began_ms: u64,
 }
 
-/// How a job's newest backup is unlike the one before.
+/// What is odd about a job's newest backup and the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flag {
@@ -124,6 +124,8 @@ pub enum Flag {
     AllNew,
     /// As if a file system was not mounted, or a dump has stopped early.
     FarSmaller,
+    /// Both are [unproved](crate::Facts::is_unproved), so retention deletes nothing for them.
+    PilingUp,
 }
 
 /// What jobs are counted by. An overdue job is never done, but may be in any other group too.

@@ -624,7 +624,8 @@ pub enum Shelf {
     Versions,
     Unfinished,
     /// The copies that have been deleted, as far as the grid remembers. Each has only its key, number, id, start and domain, and
-    /// as `time_ms` the time of its deletion.
+    /// as `time_ms` the time of its deletion. If `by_append` is set, it also tells its token, its arrival, and whether it is
+    /// disowned.
     DeletedCopies,
     /// No roots, but the [`Listing::digests`] of the versions and the deleted copies. They cover the keys that are
     /// [under](is_under) the prefix and not reserved, in one page.

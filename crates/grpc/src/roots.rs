@@ -284,20 +284,27 @@ impl Wire for (Day, Digest) {
     type Message = proto::Digest;
 
     fn encode(self) -> proto::Digest {
-        let (day, Digest { versions, deleted, locks, first_lock_ms, last_lock_ms }) = self;
+        let (day, Digest { versions, deleted, locks, first_lock_ms, last_lock_ms, awaits_source }) = self;
         let [versions, deleted, locks] =
             [versions, deleted, locks].map(|sum| Bytes::copy_from_slice(&sum.to_le_bytes()));
-        proto::Digest { day: day.encode(), versions, deleted, locks, first_lock_ms, last_lock_ms }
+        proto::Digest { day: day.encode(), versions, deleted, locks, first_lock_ms, last_lock_ms, awaits_source }
     }
 
     fn decode(
-        proto::Digest { day, versions, deleted, locks, first_lock_ms, last_lock_ms }: proto::Digest,
+        proto::Digest { day, versions, deleted, locks, first_lock_ms, last_lock_ms, awaits_source }: proto::Digest,
     ) -> Result<Self> {
         let [versions, deleted, locks] =
             [versions, deleted, locks].map(|sum| exactly(&sum, "a digest").map(u128::from_le_bytes));
         Ok((
             Day::decode(day)?,
-            Digest { versions: versions?, deleted: deleted?, locks: locks?, first_lock_ms, last_lock_ms },
+            Digest {
+                versions: versions?,
+                deleted: deleted?,
+                locks: locks?,
+                first_lock_ms,
+                last_lock_ms,
+                awaits_source,
+            },
         ))
     }
 }

@@ -9,6 +9,7 @@ const GROUPS = { done: 'good', running: 'data', failed: 'bad', overdue: 'bad', f
 const FLAGS = {
   all_new: ['All new', 'Almost none of it was stored before. Has the source been encrypted?'],
   far_smaller: ['Far smaller', 'Less than half the size of the backup before it.'],
+  piling_up: ['Piling up', 'Its last backups are unproved, as those from a pipe are, so retention deletes nothing for them.'],
 };
 // A disk keeps up to an eighth of its capacity in reserve.
 const USABLE = 7 / 8;

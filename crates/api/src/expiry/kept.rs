@@ -39,13 +39,14 @@ impl DomainSettings {
 impl KeptPolicy {
     /// Nobody watches the grid apply a policy, so it trusts nothing that `expire` must be told to trust.
     pub fn judge(&self, time: GridTime) -> Result<Judge> {
-        let (trusts_dates, trusts_appends, reads_catalogs) = (false, false, false);
+        let (trusts_dates, trusts_appends, trusts_unproved, reads_catalogs) = (false, false, false, false);
         Ok(Judge {
             policy: self.keep,
             now_ms: time.earliest_ms,
             zone: self.zone()?,
             trusts_dates,
             trusts_appends,
+            trusts_unproved,
             reads_catalogs,
             deletes_markers: false,
             together: self.together,

@@ -43,8 +43,10 @@ pub struct Judge {
     pub zone: TimeZone,
     /// Whether a date alone may tell which of two keys is the newer.
     pub trusts_dates: bool,
-    /// Whether to do without the [`PROBATION`].
+    /// Whether to do without the [`PROBATION`], and so without word from a copy's source.
     pub trusts_appends: bool,
+    /// Whether [unproved](Facts::is_unproved) versions displace others.
+    pub trusts_unproved: bool,
     /// Whether the caller looks into each directory that [may be hollow](Root::may_be_hollow).
     pub reads_catalogs: bool,
     /// Whether S3's delete markers can expire.
@@ -66,6 +68,10 @@ pub enum Reason {
     UnknownOrder,
     /// Only versions that are on [`PROBATION`] have taken its place.
     Probation,
+    /// Only copies whose source has not vouched for them have taken its place.
+    Unheard,
+    /// Only unproved versions have taken its place.
+    Unproved,
     /// Only versions whose token was revoked during their probation have taken its place.
     Revoked,
     /// Only directories that may have no files have taken its place.
@@ -87,6 +93,8 @@ impl Reason {
             Self::BeganLater => "began later",
             Self::UnknownOrder => "unknown order",
             Self::Probation => "newer ones on probation",
+            Self::Unheard => "newer ones await their source",
+            Self::Unproved => "newer ones are unproved",
             Self::Unexamined => "newer ones may be empty",
             Self::OtherSource => "newer ones of another source",
             Self::Locked => "locked",
@@ -171,6 +179,22 @@ impl Root {
         let age = Duration::from_millis(now_ms.saturating_sub(self.arrived_ms));
         self.by_append && age < PROBATION || self.facts.is_disowned
     }
+
+    /// Whether it may take the place of another version, with nobody's word for it.
+    pub fn is_believed(&self, now_ms: u64) -> bool {
+        self.disbelief(now_ms, false, false).is_none()
+    }
+
+    /// Why it takes no other's place. Of several reasons, this is the one that lasts longest.
+    fn disbelief(&self, now_ms: u64, trusts_appends: bool, trusts_unproved: bool) -> Option<Reason> {
+        match self.facts {
+            Facts { is_unproved: true, .. } if !trusts_unproved => Some(Reason::Unproved),
+            _ if trusts_appends => None,
+            Facts { is_disowned: true, .. } => Some(Reason::Revoked),
+            _ if self.is_on_probation(now_ms) => Some(Reason::Probation),
+            Facts { awaits_source, .. } => awaits_source.then_some(Reason::Unheard),
+        }
+    }
 }
 
 impl Judge {
@@ -190,7 +214,13 @@ impl Judge {
         for of_one_source in by_source(&all) {
             self.hear_with_probation(&of_one_source, &is_unfit, Some(Reason::OtherSource), &mut verdict);
         }
-        for (root, reasons) in series.iter().zip(&mut verdict) {
+        // What stays because of versions that are not believed names the reason of the next of those.
+        let mut next = Reason::Probation;
+        for (root, reasons) in series.iter().zip(&mut verdict).rev() {
+            if *reasons == [Reason::Probation] {
+                *reasons = vec![next];
+            }
+            next = self.disbelief(root).unwrap_or(next);
             reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
             reasons.extend((root.is_delete_marker() && !self.deletes_markers).then_some(Reason::LeftToS3));
         }
@@ -201,7 +231,11 @@ impl Judge {
         (verdict, successors)
     }
 
-    /// Adds to `verdict` what the series keeps, with and without those that are on probation. Returns the others.
+    fn disbelief(&self, root: &Root) -> Option<Reason> {
+        root.disbelief(self.now_ms, self.trusts_appends, self.trusts_unproved)
+    }
+
+    /// Adds to `verdict` what the series keeps, with and without those that are not believed. Returns the others.
     fn hear_with_probation<'a>(
         &self,
         series: &[Backup<'a>],
@@ -211,10 +245,9 @@ impl Judge {
     ) -> Vec<Backup<'a>> {
         self.hear(series, is_unfit, reason, verdict);
         let (mut believed, on_probation): (Vec<_>, Vec<_>) =
-            series.iter().copied().partition(|it| self.trusts_appends || !it.root.is_on_probation(self.now_ms));
+            series.iter().copied().partition(|it| self.disbelief(it.root).is_none());
         if !on_probation.is_empty() {
-            let is_for_good = on_probation.iter().all(|it| it.root.facts.is_disowned);
-            let reason = Some(if is_for_good { Reason::Revoked } else { Reason::Probation });
+            let reason = Some(Reason::Probation);
             // A thief chooses keys, dates and the write order, so the others are sorted and judged by themselves.
             sort_as_written(&mut believed);
             self.hear(&believed, is_unfit, reason, verdict);

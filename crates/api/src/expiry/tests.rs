@@ -36,6 +36,7 @@ fn judge(policy: Policy, hour: u64) -> Judge {
         zone: TimeZone::UTC,
         trusts_dates: false,
         trusts_appends: false,
+        trusts_unproved: false,
     }
 }
 

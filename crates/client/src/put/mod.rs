@@ -117,6 +117,8 @@ pub struct PutOptions {
     /// Off by default, since an empty stream is valid, as an S3 object for one. Set it for backups, as the command line
     /// does, so that a failed source displaces no good version (journal 069). The gain was not measured.
     pub refuse_empty: bool,
+    /// The source's failure could pass for its end, as a pipe's does. See [`Facts::is_unproved`].
+    pub is_unproved: bool,
     /// A retention lock: nobody can delete the new version before this time.
     ///
     /// Off by default, since nobody can lift a lock. Set it for backups that must outlast a stolen token (journal 026).
@@ -519,7 +521,7 @@ impl Put<'_> {
             return self.check_healed(root, upload, top).boxed().await.map(|()| root.clone());
         }
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let facts = self.facts(receipt.subtree.bytes);
+        let mut facts = self.facts(receipt.subtree.bytes);
         // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
         if let Some(started) = self.options.started.filter(|it| it.elapsed() > roots::START_SLACK)
             && self.options.began.get().is_none()
@@ -527,6 +529,7 @@ impl Put<'_> {
             let time = self.session.client.time_of_start(self.key, started).boxed().await?;
             self.options.began.get_or_init(|| time);
         }
+        facts.is_unproved = self.options.is_unproved || self.options.began.get().is_some_and(SignedTime::is_too_late);
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);

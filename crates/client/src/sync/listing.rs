@@ -39,8 +39,10 @@ impl Run<'_> {
         let differing =
             source.iter().filter(|(day, originals)| !target.get(day).is_some_and(|it| it.covers(originals)));
         let emptied = target.iter().filter(|(day, _)| self.options.deletions && !source.contains_key(day));
+        let awaiting = target.range(..=self.last_day_to_vouch_for()).filter(|(_, copies)| copies.awaits_source);
         // No days at all would stand for every day.
-        let days = BTreeSet::from_iter(differing.chain(emptied).map(|(day, _)| *day).chain([Day(u16::MAX)]));
+        let days =
+            BTreeSet::from_iter(differing.chain(emptied).chain(awaiting).map(|(day, _)| *day).chain([Day(u16::MAX)]));
         let have_more = [&source, &target].map(|digests| digests.keys().any(|day| !days.contains(day)));
         Ok(Listed { have_more, ..self.list(days).await? })
     }

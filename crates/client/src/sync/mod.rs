@@ -12,7 +12,7 @@ mod listing;
 mod mend;
 mod order;
 mod plan;
-mod revocations;
+mod probation;
 mod series;
 mod source;
 mod trees;
@@ -131,6 +131,9 @@ pub enum Synced {
     Hiding(Root),
     /// The source has deleted this record's bucket. It stays, since the target's clients may write to it at any moment.
     Bucket(Root),
+    /// This original's copy is locked for longer, until this time. An earlier release did not note whether somebody had asked
+    /// for that, so the lock does not go back.
+    LockedLonger(Root, u64),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -144,6 +147,8 @@ struct Run<'a> {
     /// What the source and the target said of themselves at the start.
     from: GridInfo,
     to: GridInfo,
+    /// The source's time before anything was listed, by which its probations end. 0 if it could not tell.
+    heard_ms: u64,
     options: &'a SyncOptions,
     report: &'a dyn Fn(Synced),
     receipts: Arc<ReceiptTable>,
@@ -178,6 +183,7 @@ impl Client {
             target,
             from,
             to,
+            heard_ms: probation::time_of(self, &options.prefix).await,
             options,
             report,
             receipts,
@@ -199,9 +205,11 @@ impl Client {
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
         let mut listed = self.list_whole(BTreeSet::new()).await?;
-        let Plan { outdated, orphans, deleted_buckets, lacks_a_salt, missing: _ } = self.plan(&listed);
+        let Plan { outdated, orphans, deleted_buckets, doubtful_locks, lacks_a_salt, missing: _ } = self.plan(&listed);
+        self.vouch_for_copies(&listed).await?;
         self.update_all(outdated).await?;
         self.disown_orphans(listed.is_complete).await?;
+        self.name_doubtful_locks(doubtful_locks).await?;
         deleted_buckets.into_iter().for_each(|record| (self.report)(Synced::Bucket(record.clone())));
         let orphans = self.unlocked(orphans).await?;
         let deleted = self.deleted_at_source(&orphans).await?;
@@ -229,7 +237,6 @@ impl Run<'_> {
     /// those policies may keep older ones instead.
     async fn copy(&self, listed: &mut Listed) -> Result<()> {
         let mut missing = Vec::from_iter(self.plan(listed).missing.into_iter().cloned());
-        self.disown_returning(&mut missing).await?;
         loop {
             let expired = self.expired(listed, &missing).await?;
             let due = Vec::from_iter(missing.iter().filter(|root| !expired.contains(&root.id)));

@@ -12,6 +12,8 @@ pub(super) struct Plan<'a> {
     pub missing: Vec<&'a Root>,
     /// Versions of the source, each with that of the target, which lacks its lock, its hold or its annotation.
     pub outdated: Vec<(&'a Root, &'a Root)>,
+    /// Copies at the source, each with its original at the target, whose longer locks may have been asked for.
+    pub doubtful_locks: Vec<(&'a Root, &'a Root)>,
     /// The copies whose originals the source lacks, if deletions are to follow.
     pub orphans: Vec<&'a Root>,
     /// The target's newest record of each bucket that the source has deleted, if deletions are to follow.
@@ -37,9 +39,11 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
         // The target refuses a copy whose id it has with other content, and so that is reported.
         match unmatched.remove(&(&original.key, original.id)).filter(|there| there.address == original.address) {
             Some(there) => {
-                let takes_locks =
-                    there.is_copy() && !comes_from(there, to) || options.returns && original.was_locked_later;
-                let lacks_the_lock = there.locked_until_ms < original.locked_until_ms && takes_locks;
+                let lacks_the_lock = lacks_the_lock(original, there, to, options);
+                let is_locked_longer = there.locked_until_ms < original.locked_until_ms;
+                if is_locked_longer && !lacks_the_lock && options.returns && !original.was_locked_on_arrival {
+                    plan.doubtful_locks.push((original, there));
+                }
                 plan.outdated.extend(
                     (lacks_the_lock
                         || must_disown(original, there)
@@ -87,6 +91,13 @@ pub(super) fn comes_from(root: &Root, info: &GridInfo) -> bool {
     root.facts.origin.as_ref().is_some_and(|origin| origin.grid == info.grid)
 }
 
+/// Whether the version `there`, in the grid `to`, is to get the longer lock that it has `here`. A lock goes back to the grid
+/// of the original only if somebody has asked for it.
+pub(super) fn lacks_the_lock(here: &Root, there: &Root, to: &GridInfo, options: &SyncOptions) -> bool {
+    let takes_locks = there.is_copy() && !comes_from(there, to) || options.returns && here.was_locked_later;
+    there.locked_until_ms < here.locked_until_ms && takes_locks
+}
+
 /// How a copy is to get its original's hold and annotation. They go together, since S3 describes one in the other.
 ///
 /// A hold that was set at the target is only ever lengthened, and keeps its description. Any other is shortened only by
@@ -126,4 +137,25 @@ pub(super) fn facts_of_copy(root: &Root, from: &GridInfo) -> Facts {
     let (grid, version) = root.facts.origin.as_ref().map_or((from.grid, root.version), |it| (it.grid, it.version));
     let origin = Origin { grid, version, id: root.id, began_ms: root.began_ms, time_ms: root.time_ms };
     Facts { origin: Some(origin.into()), ..root.facts.clone() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_back_returns_or_names_every_longer_lock_that_the_copy_did_not_come_with() {
+        let grid = |grid| GridInfo { grid, ..postcard::from_bytes(&[0; 256]).unwrap() };
+        let (first, second, original) = (grid(1), grid(2), Root::blank("db".parse().unwrap()));
+        for (was_locked_later, was_locked_on_arrival, returned_and_named) in
+            [(true, true, [1, 0]), (true, false, [1, 0]), (false, true, [0, 0]), (false, false, [0, 1])]
+        {
+            let facts = facts_of_copy(&original, &first);
+            let copy = Root { facts, locked_until_ms: 9, was_locked_later, was_locked_on_arrival, ..original.clone() };
+            let mut listed = Listed::default();
+            (listed.source, listed.target) = (vec![copy], vec![original.clone()]);
+            let plan = make(&listed, &second, &first, &SyncOptions::default());
+            assert_eq!([plan.outdated.len(), plan.doubtful_locks.len()], returned_and_named);
+        }
+    }
 }

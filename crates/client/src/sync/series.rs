@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{DomainSettings, GridInfo, Key, Kind, Root, Version, VersionId, expiry::Inquiry};
+use gridvault_api::{self as api, DomainSettings, GridInfo, Key, Kind, Root, Version, VersionId, expiry::Inquiry};
 
 use super::{Run, listing::Listed, plan::facts_of_copy};
 use crate::{Error, Result, Wholeness};
@@ -11,7 +11,7 @@ use crate::{Error, Result, Wholeness};
 pub(super) enum Series {
     OfKey(Key),
     /// Keys that begin with this: all of them, or those that state this series.
-    Under(String, Option<String>),
+    Under(String, Option<api::Series>),
 }
 
 impl Series {
@@ -25,10 +25,10 @@ impl Series {
     /// The series that its writer has stated. Somebody may expire that together, without a policy. Only one that goes by
     /// its keys' dates tells what those keys begin with.
     pub fn stated(root: &Root) -> Self {
-        let name = root.job_name();
-        match name.split_once('*') {
+        let name = &root.series;
+        match name.as_str().split_once('*') {
             _ if !Self::may_span_keys(root) => Self::OfKey(root.key.clone()),
-            _ if name != root.key.job_name() => Self::Under(String::new(), Some(name)),
+            _ if *name != api::Series::of(&root.key, root.facts.kind) => Self::Under(String::new(), Some(name.clone())),
             Some((start, _)) => Self::Under(start.into(), Some(name.clone())),
             None => Self::OfKey(root.key.clone()),
         }
@@ -80,8 +80,14 @@ impl Run<'_> {
 /// A copy counts as on probation only while its original is. The target waits longer, but would delete the same in the end.
 fn as_copied(listed: &Listed, missing: &BTreeSet<VersionId>, from: &GridInfo) -> Vec<Root> {
     let mut others = BTreeMap::from_iter(listed.target.iter().map(|root| (root.id, root)));
-    let copies = listed.source.iter().filter(|root| others.remove(&root.id).is_some() || missing.contains(&root.id));
-    let mut copies = Vec::from_iter(copies.map(|root| Root { facts: facts_of_copy(root, from), ..root.clone() }));
+    let mut copies = Vec::from_iter(listed.source.iter().filter_map(|root| {
+        let (there, mut facts) = (others.remove(&root.id), facts_of_copy(root, from));
+        if let Some(there) = there {
+            facts.is_unproved = there.facts.is_unproved;
+            facts.awaits_source &= there.facts.awaits_source;
+        }
+        (there.is_some() || missing.contains(&root.id)).then(|| Root { facts, ..root.clone() })
+    }));
     let mut others = Vec::from_iter(others.into_values().cloned());
     // Each grid's order stands, whatever its dates say. The two are merged by date.
     let mut dated = Vec::new();

@@ -3,13 +3,14 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Lock, Neighbours, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Facts, Lock, Neighbours, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Run, Synced, each,
-    plan::{amendment, facts_of_copy, must_disown},
+    plan::{amendment, facts_of_copy, lacks_the_lock, must_disown},
+    probation::has_passed,
     trees::Tree,
     unfinished::Unfinished,
 };
@@ -17,6 +18,8 @@ use crate::{Change, Error, Result, session::MAX_TRIES};
 
 /// How many trees of one key are copied at once. Their roots are written one by one, so that they keep their numbers.
 const TREES_AT_ONCE: usize = 4;
+/// A domain's lock counts from another reading of the clocks than a version's arrival.
+const LOCK_SLACK: Duration = Duration::from_secs(60);
 
 impl Run<'_> {
     /// Copies some versions of one key, in their order. Returns the copies.
@@ -73,7 +76,7 @@ impl Run<'_> {
 
     fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Change {
         let retention = Retention {
-            facts: facts_of_copy(root, &self.from),
+            facts: Facts { awaits_source: !has_passed(root, self.heard_ms), ..facts_of_copy(root, &self.from) },
             series: Some(root.series.clone()),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),
@@ -100,21 +103,32 @@ impl Run<'_> {
             if must_disown(original, copy) {
                 self.disown(copy).await?;
             }
-            if copy.locked_until_ms < original.locked_until_ms {
+            if lacks_the_lock(original, copy, &self.to, self.options) {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
             }
-            if let amend @ Some(_) = amendment(original, copy, [&self.from, &self.to], self.options) {
-                self.target.change(&copy.key, Change { amend, ..Change::default() }).await?;
+            if let Some(amendment) = amendment(original, copy, [&self.from, &self.to], self.options) {
+                self.amend(copy, amendment).await?;
             }
             Ok(Some(Synced::Updated(copy.clone())))
         };
         self.settle_update(original, updating.await)
     }
 
-    pub async fn disown(&self, copy: &Root) -> Result<()> {
-        let (same, was_held_until_ms) = (Amendment::hold(copy, copy.held_until_ms), Some(copy.held_until_ms));
-        let amend = Some(Amendment { was_held_until_ms, is_copied: true, disowns: true, ..same });
-        self.target.change(&copy.key, Change { amend, ..Change::default() }).await.map(drop)
+    pub async fn amend(&self, copy: &Root, amendment: Amendment) -> Result<()> {
+        self.target.change(&copy.key, Change { amend: Some(amendment), ..Change::default() }).await.map(drop)
+    }
+
+    /// Names the locks that still last, but for those that the source's domain would give to any version.
+    pub async fn name_doubtful_locks(&self, doubtful: Vec<(&Root, &Root)>) -> Result<()> {
+        let Some((_, any)) = doubtful.first() else { return Ok(()) };
+        let (settings, time) = try_join(self.source_settings(), self.target.grid_time(&any.key)).await?;
+        for (copy, original) in doubtful.into_iter().filter(|(copy, _)| copy.locked_until_ms > time.earliest_ms) {
+            let length = Duration::from_millis(copy.locked_until_ms.saturating_sub(copy.arrived_ms));
+            if settings.lock_for.is_none_or(|usual| usual.abs_diff(length) > LOCK_SLACK) {
+                (self.report)(Synced::LockedLonger(original.clone(), copy.locked_until_ms));
+            }
+        }
+        Ok(())
     }
 
     pub fn settle_update(&self, root: &Root, outcome: Result<Option<Synced>>) -> Result<()> {

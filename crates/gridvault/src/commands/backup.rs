@@ -113,7 +113,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         named(root),
         count(failed_files, "error")
     );
-    Ok(())
+    args.version.check_start(root)
 }
 
 /// Names what a backup could not read when it was made.

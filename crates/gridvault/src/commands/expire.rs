@@ -49,6 +49,11 @@ pub struct Args {
     // adding worthless ones (journal 1002). Turn it on to make room, once the newest backups are known to be good.
     #[arg(long)]
     now: bool,
+    /// Let the versions that `ls` shows as unproved, such as those from a pipe, push older ones out [default: never]
+    // Frees what has piled up beneath them. Off by default, since a dump that was cut short would displace the whole one
+    // (journal 3461). Turn it on once the newest backups are known to be good.
+    #[arg(long)]
+    trust_unproved: bool,
     /// The zone in which hours and days begin, such as Europe/Berlin [default: this machine's]
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     timezone: Option<TimeZone>,
@@ -57,7 +62,8 @@ pub struct Args {
     // no journal entry.
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// Print one JSON object a line, with key, version, domain, time, began, keep, reasons, incomplete and distrusted
+    /// Print one JSON object a line, with key, version, domain, time, began, keep, reasons, incomplete, distrusted
+    /// and unproved
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
     json: bool,
@@ -65,7 +71,7 @@ pub struct Args {
     domain: DomainArg,
 }
 
-/// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete or distrusted version,
+/// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete, distrusted or unproved version,
 /// by a delete marker, by a directory without files, by a version that has lost blocks or, with --together, by an empty
 /// version or a key that S3 has deleted.
 #[derive(clap::Args, Default, PartialEq)]
@@ -210,6 +216,7 @@ async fn judge_all(
         zone: zone.clone(),
         trusts_dates: args.trust_dates,
         trusts_appends: args.now,
+        trusts_unproved: args.trust_unproved,
     };
 
     // Each domain has its own series. Otherwise one domain's versions could displace those of another.
@@ -298,6 +305,18 @@ fn explain_extras(all: &[Judged]) {
             Reason::Probation,
             "Keeping",
             "an append token wrote the newer ones less than 7 days ago. If those are known to be good, pass --now.",
+        ),
+        (
+            Reason::Unheard,
+            "warning: keeping",
+            "no sync has yet learned whether the token that wrote the newer ones was revoked. If those are known to be \
+             good, pass --now.",
+        ),
+        (
+            Reason::Unproved,
+            "warning: keeping",
+            "the newer ones came from a pipe, began in a long outage, or had been deleted before. If those are known to \
+             be good, pass --trust-unproved.",
         ),
         (
             Reason::Revoked,
@@ -404,7 +423,7 @@ async fn decision_line(
         let line = json!({
             "key": root.key, "version": root.version, "domain": domain, "time": time, "keep": keep, "reasons": reasons,
             "incomplete": root.is_incomplete(), "began": rfc3339(root.began_ms),
-            "distrusted": root.facts.doubt.map(|why| why.to_string()),
+            "distrusted": root.facts.doubt.map(|why| why.to_string()), "unproved": root.facts.is_unproved,
         });
         return Ok(line.to_string());
     }

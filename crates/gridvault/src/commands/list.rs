@@ -77,6 +77,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
                 "distrusted": root.facts.doubt.map(|why| why.to_string()), "held_until": held_until,
+                "unproved": root.facts.is_unproved,
             })
             .to_string()
         } else {
@@ -96,7 +97,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 until_ms => guard("hold", held_until, until_ms).await,
             };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{lock}{hold}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{}{lock}{hold}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
@@ -107,6 +108,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                     Completeness::Unfinished => "  (unfinished)",
                 },
                 root.facts.doubt.map_or(String::new(), |why| format!("  (distrusted: {why})")),
+                if root.facts.is_unproved { "  (unproved)".into() } else { String::new() },
                 if root.facts.seal.is_some() { "  (sealed)" } else { "" },
                 if root.is_copy() { "  (copy)" } else { "" },
                 domains.suffix(root.domain).await?,

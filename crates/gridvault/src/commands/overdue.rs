@@ -98,6 +98,7 @@ fn row(job: &Job) -> Vec<String> {
     });
     let flag = job.flag.map(|flag| match flag {
         Flag::AllNew => "suddenly all new".to_owned(),
+        Flag::PilingUp => "piling up, since its backups are unproved (see `put --trust-pipe`)".to_owned(),
         Flag::FarSmaller => "far smaller than the one before".to_owned(),
     });
     let usual = if job.last.is_some() { "done" } else { "no recent backup" };

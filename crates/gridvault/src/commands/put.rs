@@ -44,7 +44,8 @@ pub struct Args {
     // it in place of any pipe (journal 069). The gain was not measured.
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
-    /// Let --replace delete older versions although the input is a pipe, whose writer may have failed
+    /// Let the version take the place of older ones, by --replace or retention, although the input is a pipe, whose writer
+    /// may have failed
     // Off by default: a pipe ends alike whether its writer has finished or died, so half a dump would replace the whole
     // one (journal 1003). Turn it on only if the writer cannot fail unnoticed. It gains nothing that `--` does not.
     #[arg(long)]
@@ -129,6 +130,16 @@ impl VersionArgs {
         self.healed(key).is_none().then_some(key)
     }
 
+    /// Says so if the backup began too long before the grid could date it, and fails if it was to replace others.
+    pub fn check_start(&self, root: &Root) -> anyhow::Result<()> {
+        if root.facts.is_unproved && self.healed(&root.key).is_none() {
+            let why = format!("{} began over an hour before the grid could date it", named(root));
+            anyhow::ensure!(!self.replace, "the older versions are kept, since {why}");
+            note(format_args!("warning: {why}, so retention deletes no older version for it"));
+        }
+        Ok(())
+    }
+
     fn healed(&self, key: &Key) -> Option<u64> {
         self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
     }
@@ -207,6 +218,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         args.version.check_secret(grid, &client, &args.key).await?;
         let StoredDisk { stored, read_bytes, trouble } =
             args.export.put(&client, &config, &args.key, args.version.read_all, options).await?;
+        let trouble = args.version.check_start(&stored.root).err().or(trouble);
         (stored, Some(read_bytes), trouble)
     } else {
         let (stored, trouble) = put_input(grid, &client, args, options).await?;
@@ -250,8 +262,9 @@ async fn put_input(
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }
     let kind = about.file_type();
-    let is_unproven = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
-    let trouble = (is_unproven && options.replace).then(|| {
+    let is_unproved = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
+    let (is_heal, options) = (options.heal.is_some(), PutOptions { is_unproved, ..options });
+    let trouble = (is_unproved && options.replace).then(|| {
         options.progress.distrust(gridvault_api::Doubt::UntrustedPipe);
         anyhow::anyhow!(
             "the older versions of {} are kept, since a pipe does not tell whether its writer has failed; name the \
@@ -269,7 +282,19 @@ async fn put_input(
     };
     let putting = unless_stalled(name, timeout, putting);
     let stored = console::showing(bar, |bar| show(bar, &progress), putting).await;
-    Ok((stored.with_context(|| format!("cannot store {}", shown(&args.key)))?, trouble))
+    let stored = stored.with_context(|| format!("cannot store {}", shown(&args.key)))?;
+    if !is_unproved {
+        let trouble = args.version.check_start(&stored.root).err();
+        return Ok((stored, trouble));
+    }
+    if trouble.is_none() && !is_heal {
+        note(format_args!(
+            "warning: a pipe does not tell whether its writer has failed, so retention deletes no older version for {}; \
+             name the writer after --, or pass --trust-pipe",
+            named(&stored.root)
+        ));
+    }
+    Ok((stored, trouble))
 }
 
 async fn put_stream(

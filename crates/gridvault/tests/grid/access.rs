@@ -33,6 +33,7 @@ impl Grid {
     }
 
     pub fn run_as(&self, name: &str, line: &str) -> Outcome {
+        let line = line.strip_prefix("put ").map_or(line.into(), |rest| format!("put --trust-pipe {rest}"));
         self.command(&format!("--config {name}.toml {line}")).feed(&b"some bytes"[..])
     }
 
@@ -197,7 +198,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
         (Role::Append, "put cli"),
         (Role::Append, "lock cli --for 1ms"),
         (Role::Write, "expire cli --keep-last 1"),
-        (Role::Write, "put cli --replace --trust-pipe"),
+        (Role::Write, "put cli --replace"),
         (Role::Write, "rm cli"),
         (Role::Admin, "release kept"),
         (Role::Admin, "verify"),
@@ -587,7 +588,7 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
 async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_verify() {
     let grid = Grid::up("");
     for _ in 0..3 {
-        grid.command("put db").feed(&b"some bytes"[..]).succeeds();
+        grid.command("put db --trust-pipe").feed(&b"some bytes"[..]).succeeds();
     }
     let (hostile, salt) = (grid.token("hostile", "--role append --prefix planted --domain default"), grid.salt().await);
     let mut top = hostile.write(block(salt, "\0", &[]), Pace::Prompt).await.unwrap()[0];

@@ -14,7 +14,7 @@ use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, rot, send, wait_u
 
 fn grid_with_a_good_dump() -> Grid {
     let grid = Grid::up("");
-    grid.command("put dump").feed(&b"good"[..]).succeeds();
+    grid.command("put dump --trust-pipe").feed(&b"good"[..]).succeeds();
     grid
 }
 
@@ -273,7 +273,7 @@ fn a_file_that_is_cut_short_while_it_is_read_is_not_stored() {
 #[test]
 fn an_empty_night_with_a_key_of_its_own_is_never_the_one_to_keep() {
     let grid = Grid::up("");
-    grid.command("put db/monday").feed(&b"good"[..]).succeeds();
+    grid.command("put db/monday --trust-pipe").feed(&b"good"[..]).succeeds();
     grid.run("put db/tuesday --allow-empty").succeeds();
     grid.run("expire db --together --keep-last 1").succeeds();
     assert_eq!(grid.run("get db/monday").succeeds().stdout, b"good");
@@ -344,7 +344,7 @@ fn wrong_clocks_never_expire_the_newest_backups() {
         let clocks = format!("LD_PRELOAD={library} FAKETIME={error} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1");
         grid.shell(&format!("{clocks} gridvault local up --dir grid")).succeeds();
         for name in names {
-            grid.command(&format!("put db/{name}")).feed(name.as_bytes()).succeeds();
+            grid.command(&format!("put db/{name} --trust-pipe")).feed(name.as_bytes()).succeeds();
         }
         let said = grid.run("expire db --together --keep-last 2").succeeds().stderr;
         assert_eq!(said.contains("Check the clocks"), error != "+365d", "{said}");
@@ -356,7 +356,7 @@ fn wrong_clocks_never_expire_the_newest_backups() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_backup_that_records_no_order_expires_only_if_its_date_is_trusted() {
     let grid = Grid::up("");
-    grid.command("put source").feed(&b"dump"[..]).succeeds();
+    grid.command("put source --trust-pipe").feed(&b"dump"[..]).succeeds();
     let gateway = grid.gateway();
     let source = gateway.look_up("source".parse().unwrap(), None).await.unwrap();
     for night in 1..=2 {
@@ -377,7 +377,8 @@ async fn a_backup_that_records_no_order_expires_only_if_its_date_is_trusted() {
 fn a_version_that_has_lost_blocks_is_never_the_one_to_keep() {
     // The hundreds of leaves of the second version cannot all miss the supernode that is struck.
     let grid = Grid::up("--placement exact");
-    let put = |content: Vec<u8>| drop(grid.command("put dump").feed(std::io::Cursor::new(content)).succeeds());
+    let put =
+        |content: Vec<u8>| drop(grid.command("put dump --trust-pipe").feed(std::io::Cursor::new(content)).succeeds());
     [b"good".into(), b"good".into(), data(recipe(1, 32 * MIB))].into_iter().for_each(put);
     let lost = &grid.peers(0)[..4];
     grid.kill(lost);
@@ -385,7 +386,7 @@ fn a_version_that_has_lost_blocks_is_never_the_one_to_keep() {
     lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node} --accept-data-loss")).succeeds()));
     wait_until("the grid has moved on without them", || grid.status().writable);
     // The only block of the small versions may have been struck too. This heals it.
-    grid.command("put other").feed(&b"good"[..]).succeeds();
+    grid.command("put other --trust-pipe").feed(&b"good"[..]).succeeds();
     grid.run("verify dump").exits(1);
 
     assert!(grid.run("expire dump --keep-last 1").succeeds().stderr.contains("version 3 is not whole"));
@@ -396,7 +397,7 @@ fn a_version_that_has_lost_blocks_is_never_the_one_to_keep() {
 #[test]
 fn a_loss_that_no_coordinator_has_heard_of_costs_no_whole_version() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1");
-    grid.command("put dump").feed(&b"good"[..]).succeeds();
+    grid.command("put dump --trust-pipe").feed(&b"good"[..]).succeeds();
     grid.back_up("dump", recipe(1, 8 * MIB));
     // A restart first, so that what is read comes from the disks.
     grid.kill_all();

@@ -26,7 +26,7 @@ fn nights_of_backups_under_policies_leave_what_the_rules_keep_and_every_last_goo
     for night in 1..=4 {
         let lines = [
             format!("gridvault put sound -- echo {night}"),
-            format!("echo {night} | gridvault put piped"),
+            format!("echo {night} | gridvault put piped --trust-pipe"),
             format!("gridvault put replaced --replace -- echo {night}"),
             format!("gridvault put dated/{night} -- echo {night}"),
             match night {
@@ -47,9 +47,28 @@ fn nights_of_backups_under_policies_leave_what_the_rules_keep_and_every_last_goo
     grid.run("gc --audit").succeeds();
     assert_eq!(
         contents(&grid),
-        "dated/3=3 dated/4=4 failing=whole failing=half3 failing=half4 laptop=1 laptop=2 laptop=3 laptop=4 piped=3 \
+        "dated/3=3 dated/4=4 failing=whole failing=half2 failing=half3 failing=half4 laptop=1 laptop=2 laptop=3 laptop=4 piped=3 \
          piped=4 replaced=4 sound=3 sound=4"
     );
+}
+
+#[test]
+fn a_pipe_displaces_nothing_and_both_put_and_the_morning_check_say_so() {
+    let grid = Grid::up("--nodes 12");
+    grid.run("domain set default --keep-last 1").succeeds();
+    assert!(!grid.run("put db -- seq 100").succeeds().stderr.contains("warning"));
+    for is_flagged in [false, true] {
+        assert!(grid.shell("{ seq 60; exit 1; } | gridvault put db").succeeds().stderr.contains("--trust-pipe"));
+        assert_eq!(grid.run("overdue --problems").exits(is_flagged.into()).text().contains("piling up"), is_flagged);
+    }
+    grid.run("gc").succeeds();
+    assert!(grid.run("expire db --keep-last 1 --now").succeeds().stderr.contains("--trust-unproved"));
+    let listed = grid.run("ls --versions --json").json_lines();
+    assert_eq!(Vec::from_iter(listed.iter().map(|line| &line["unproved"])), [false, true, true]);
+
+    assert!(!grid.shell("seq 100 | gridvault put db --trust-pipe").succeeds().stderr.contains("warning"));
+    grid.shell("gridvault gc && gridvault overdue --problems").succeeds();
+    assert_eq!(grid.versions("db"), [4]);
 }
 
 #[test]
@@ -124,10 +143,10 @@ fn a_revocation_reaches_the_copies_of_versions_that_have_been_removed() {
     let sync = |from: &Grid, to: &Grid, prefix: &str| {
         from.run(&format!("sync {prefix} --to {}", to.path("grid/client.toml").display())).succeeds()
     };
-    let is_disowned = |grid: &Grid, key: &str| {
+    let facts = |key: &str| {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let copy = runtime.block_on(async { grid.gateway().look_up(key.parse().unwrap(), None).await });
-        copy.unwrap().facts.is_disowned
+        let copy = runtime.block_on(async { second.gateway().look_up(key.parse().unwrap(), None).await });
+        copy.unwrap().facts
     };
     let written = [("thief", "before"), ("thief", "after"), ("thief", "returned"), ("web", "honest")];
     for token in ["thief", "web"] {
@@ -141,8 +160,10 @@ fn a_revocation_reaches_the_copies_of_versions_that_have_been_removed() {
     first.shell("gridvault token revoke thief && gridvault rm after").succeeds();
     sync(&second, &first, "returned");
     sync(&first, &second, "");
-    assert_eq!(written.map(|(_, key)| is_disowned(&second, key)), [true, true, true, false]);
-    assert!(is_disowned(&first, "returned"));
+    assert_eq!(written.map(|(_, key)| facts(key).is_disowned), [true, true, false, false]);
+    // The returned version bears the sync's token, so the revocation misses it. But nobody can vouch for its copy any more.
+    assert!(facts("returned").awaits_source);
+    assert_eq!(first.run("ls returned --json").json()["unproved"], true);
     assert!(!sync(&first, &second, "").stderr.contains("updated"));
 }
 

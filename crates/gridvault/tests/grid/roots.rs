@@ -65,6 +65,7 @@ async fn when_a_backup_began_is_the_grid_s_word() {
     for (late_ms, counted_ms) in [(7, 7), (u64::MAX, 3_600_000)] {
         let late = write(&appender, "db", begun(SignedTime { late_ms, ..time })).await.unwrap();
         assert_eq!(late.began_ms, time.time_ms - counted_ms);
+        assert_eq!(late.facts.is_unproved, late_ms > counted_ms);
     }
 
     grid.run("put slow --allow-empty -- sleep 2").succeeds();

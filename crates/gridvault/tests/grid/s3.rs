@@ -396,7 +396,7 @@ fn wrong_clocks_never_expire_the_newest_objects() {
     let left = || shell.run("aws s3api list-objects-v2 --bucket nights --query Contents[].Key --output text");
     // The series moves from `put` to S3.
     shell.run(
-        "for name in q c; do echo $name | gridvault put nights/$name; done
+        "for name in q c; do gridvault put nights/$name -- echo $name; done
          for name in x a; do echo $name | aws s3 cp - s3://nights/$name; done",
     );
     let said = expire();

@@ -109,6 +109,8 @@ fn a_pipe_replaces_nothing_unless_it_is_trusted() {
     assert_eq!(grid.versions("dump"), [1, 2, 3]);
     assert!(grid.run("ls dump --json").json()["distrusted"].is_string());
     grid.run("expire dump --keep-last 1").succeeds();
+    assert_eq!(grid.versions("dump"), [1, 2, 3]);
+    grid.run("expire dump --keep-last 1 --trust-unproved").succeeds();
     assert_eq!(grid.versions("dump"), [1, 3]);
     grid.shell("gridvault get dump >got && seq 9 | cmp - got").succeeds();
     grid.shell("seq 400000 >whole; gridvault get dump --version 1 | cmp - whole").succeeds();

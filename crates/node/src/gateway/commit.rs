@@ -28,8 +28,9 @@ impl Gateway {
         {
             return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
         }
-        if let Some(began) = request.retain.as_mut().and_then(|retention| retention.began.as_mut()) {
+        if let Some(gridvault_api::Retention { began: Some(began), facts, .. }) = &mut request.retain {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
+            facts.is_unproved |= began.is_too_late();
             *began = began.moved_back();
         }
         let carried = BTreeSet::from_iter(blocks.iter().map(|block| block.address));

@@ -101,8 +101,13 @@ fn ends(backup: Backup, run: &Run) -> bool {
     if run.failure.is_some() { backup.began_ms > run.heard_ms } else { backup.began_ms >= run.began_ms }
 }
 
-/// Only backups that say how much is new are compared. S3's objects do not, and have nothing to do with each other.
 fn flag(backups: &[Backup]) -> Option<Flag> {
+    let piles_up = matches!(backups, [last, previous, ..] if last.is_unproved && previous.is_unproved);
+    sudden_change(backups).or(piles_up.then_some(Flag::PilingUp))
+}
+
+/// Only backups that say how much is new are compared. S3's objects do not, and have nothing to do with each other.
+fn sudden_change(backups: &[Backup]) -> Option<Flag> {
     let [last, previous, earlier @ ..] = backups else { return None };
     let (new_percent, usual_percent) = (last.new_percent?, previous.new_percent?);
     // A job's first backup is all new, and says nothing of what is usual.

@@ -32,7 +32,7 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     for (root, successor) in versions.iter().zip(&versions[1..]).rev() {
         newer_sources.insert(source(successor));
         let is_last = root.is_copy() && !newer_sources.contains(&None) && !newer_sources.contains(&source(root));
-        if !successor.is_on_probation(now_ms) {
+        if successor.is_believed(now_ms) {
             // Without the versions on probation between them, a rule would have put no marker on top of another.
             let is_doubled = successor.is_delete_marker() && next_is_a_rules_marker;
             (trusted_newer, since_ms) = (trusted_newer + u32::from(!is_doubled), successor.arrived_ms);
@@ -58,13 +58,13 @@ impl<'a> Due<'a> {
         self.noncurrent.binary_search_by_key(&root.order(), |it| it.order()).is_ok()
     }
 
-    /// The newest object that stays, and the newest that is not on probation. If either has lost blocks, an older version
+    /// The newest object that stays, and the newest that is believed. If either has lost blocks, an older version
     /// may be the last that can be read.
     pub fn must_be_whole(&self, versions: &'a [Root], now_ms: u64) -> Vec<&'a Root> {
         let newer = versions.iter().rev().take_while(|root| !self.takes(root));
         let mut objects = newer.filter(|root| !root.is_delete_marker()).peekable();
-        let newest = objects.next_if(|root| root.is_on_probation(now_ms));
-        newest.into_iter().chain(objects.find(|root| !root.is_on_probation(now_ms))).collect()
+        let newest = objects.next_if(|root| !root.is_believed(now_ms));
+        newest.into_iter().chain(objects.find(|root| root.is_believed(now_ms))).collect()
     }
 }
 
@@ -112,6 +112,17 @@ mod tests {
         versions[1].facts.is_disowned = true;
         let rule = Rule { noncurrent_days: Some(30), ..Rule::default() };
         assert_eq!([120, 121].map(|day| going(&rule, &versions, day)), [vec![], vec![1, 10]]);
+    }
+
+    #[test]
+    fn neither_an_unproved_version_nor_a_copy_that_awaits_its_source_displaces_any() {
+        let rule = Rule { noncurrent_days: Some(1), ..Rule::default() };
+        for (is_unproved, awaits_source, due) in [(false, false, vec![1]), (true, false, vec![]), (false, true, vec![])]
+        {
+            let mut versions = [1, 2].map(|day| version(day, Kind::Object));
+            versions[1].facts = Facts { is_unproved, awaits_source, ..Facts::of(Kind::Object) };
+            assert_eq!(going(&rule, &versions, 999), due);
+        }
     }
 
     #[test]

@@ -80,12 +80,11 @@ pub struct Backup {
     pub alive: Span,
     pub flaw: Option<Flaw>,
     pub may_be_a_thiefs: bool,
+    pub is_unproved: bool,
     replaces: bool,
     asked_ms: u64,
     /// What the grid has said, once it has been listed.
     began_ms: Option<u64>,
-    /// When a sync first brought it back.
-    returned_ms: Option<u64>,
 }
 
 impl Backup {
@@ -96,17 +95,19 @@ impl Backup {
             alive: span,
             flaw,
             may_be_a_thiefs,
+            is_unproved: false,
             replaces,
             asked_ms,
             began_ms: None,
-            returned_ms: None,
         }
     }
 
-    /// Whether it may have been there, and not on probation, at some time since then. A copy begins a new probation.
-    fn may_have_counted(&self, (since, since_ms): (Instant, u64), now_ms: u64) -> bool {
-        self.alive.reaches(since) && (!self.may_be_a_thiefs || now_ms >= self.asked_ms + PROBATION_MS)
-            || now_ms >= self.returned_ms.unwrap_or(since_ms) + PROBATION_MS
+    /// Whether it may have been there, and not on probation, at some time since then. One that a sync has brought
+    /// back after its deletion never counts again.
+    fn may_have_counted(&self, since: Instant, now_ms: u64) -> bool {
+        !self.is_unproved
+            && self.alive.reaches(since)
+            && (!self.may_be_a_thiefs || now_ms >= self.asked_ms + PROBATION_MS)
     }
 
     fn is_as_good_as(&self, old: &Self) -> bool {
@@ -132,19 +133,20 @@ impl Record {
         let place = self.of(root);
         let backup = &mut self.backups[place];
         assert_eq!(*backup.began_ms.get_or_insert(root.began_ms), root.began_ms, "a date has changed");
-        backup.returned_ms = backup.returned_ms.or(root.is_copy().then_some(root.arrived_ms));
     }
 
-    /// Whether a version that was there at `since`, by the timers and by the clocks, may be gone now.
-    pub fn explains(&self, gone: &Root, since: (Instant, u64), now_ms: u64) -> bool {
+    /// Whether a version that was there at `since` may be gone now.
+    pub fn explains(&self, gone: &Root, since: Instant, now_ms: u64) -> bool {
         let (place, old) = (self.of(gone), &self.backups[self.of(gone)]);
         let others = self.backups.iter().enumerate().filter(|(other, _)| *other != place).map(|(_, it)| it);
         let newer = others.filter(|new| new.writing.reaches(old.writing.0));
-        let is_replaced = newer.clone().any(|new| new.replaces && new.flaw.is_none() && new.writing.reaches(since.0));
+        let is_replaced = newer
+            .clone()
+            .any(|new| new.replaces && new.flaw.is_none() && !new.is_unproved && new.writing.reaches(since));
         let successors = newer.filter(|new| new.may_have_counted(since, now_ms) && new.is_as_good_as(old));
         let dates = Vec::from_iter(successors.map(|new| new.began_ms));
         let lets_go = |kind: Rule| {
-            let mut in_force = self.rules.iter().filter(|(rule, _, span)| *rule == kind && span.reaches(since.0));
+            let mut in_force = self.rules.iter().filter(|(rule, _, span)| *rule == kind && span.reaches(since));
             in_force.any(|&(_, value, _)| kind.lets_go(value, gone.began_ms, &dates, now_ms))
         };
         is_replaced

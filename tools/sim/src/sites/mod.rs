@@ -167,6 +167,10 @@ impl Site {
         expect(self.operator.carry_out(command).await);
     }
 
+    pub async fn revoke(&self, role: Role) {
+        self.carry_out(AdminCommand::RevokeToken { name: format!("a-{role}"), serial: None }).await;
+    }
+
     /// Collects all garbage, with an audit of the reference counts. Returns how many blocks are left.
     pub async fn collect(&self) -> u64 {
         self.carry_out(AdminCommand::Collect { audit: true }).await;

@@ -102,7 +102,7 @@ impl Run<'_> {
 
     /// Backs up, removes the newest version now and then, and looks after each step what has gone.
     async fn use_series(&self, series: &str) {
-        let mut seen = ((Instant::now(), self.now_ms()), Vec::<Root>::new());
+        let mut seen = (Instant::now(), Vec::<Root>::new());
         loop {
             let record = &self.records[series];
             match seen.1.iter().max_by_key(|root| record.lock().of(root)).filter(|_| self.dice.chance(0.4)) {
@@ -114,8 +114,8 @@ impl Run<'_> {
         }
     }
 
-    async fn look(&self, series: &str, seen: &mut ((Instant, u64), Vec<Root>)) {
-        let began = (Instant::now(), self.now_ms());
+    async fn look(&self, series: &str, seen: &mut (Instant, Vec<Root>)) {
+        let began = Instant::now();
         let Ok(listed) = self.writer.list_all(series, true).await else { return };
         let mut record = self.records[series].lock();
         listed.iter().for_each(|root| record.note_listed(root));
@@ -140,9 +140,13 @@ impl Run<'_> {
             true => Flaw::LacksMount(self.dice.within(0..2)),
             false => Flaw::Torn,
         });
-        record.lock().backups.push(Backup::new(self.now_ms(), flaw, may_be_a_thiefs, replaces));
+        let mut backup = Backup::new(self.now_ms(), flaw, may_be_a_thiefs, replaces);
+        let is_unproved = place % 5 == 4;
+        backup.is_unproved = is_unproved;
+        record.lock().backups.push(backup);
         let metadata = place.to_le_bytes().to_vec().into();
-        let options = PutOptions { metadata, replace: replaces, uptime: Some(uptime), ..PutOptions::default() };
+        let options =
+            PutOptions { metadata, replace: replaces, is_unproved, uptime: Some(uptime), ..PutOptions::default() };
         match flaw {
             Some(Flaw::Torn) => options.progress.distrust(Doubt::KeptChanging),
             Some(Flaw::LacksMount(mount)) => {
@@ -225,6 +229,7 @@ impl Run<'_> {
                 zone: TimeZone::posix("NPT-5:45").expect("a zone"),
                 trusts_dates: false,
                 trusts_appends: false,
+                trusts_unproved: false,
                 reads_catalogs: true,
                 deletes_markers: true,
                 together: series.ends_with('/'),
@@ -261,7 +266,10 @@ impl Run<'_> {
         let listed = self.writer.list_all(series, true).await.expect("a listing");
         let record = self.records[series].lock();
         let originals = listed.iter().filter(|root| !root.is_copy()).map(|root| &record.backups[record.of(root)]);
-        assert!(originals.filter(|it| it.flaw.is_none() && !it.may_be_a_thiefs).count() <= 1, "{listed:?}");
+        assert!(
+            originals.filter(|it| it.flaw.is_none() && !it.may_be_a_thiefs && !it.is_unproved).count() <= 1,
+            "{listed:?}"
+        );
     }
 }
 

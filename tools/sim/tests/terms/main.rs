@@ -44,6 +44,7 @@ mod sparing;
 mod stripes;
 mod surveys;
 mod tickets;
+mod unproved;
 mod unread_journals;
 mod unreadable_logs;
 mod unreadable_pages;

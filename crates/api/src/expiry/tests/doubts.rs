@@ -230,6 +230,41 @@ fn the_versions_of_a_token_that_was_revoked_in_time_never_displace_any() {
 }
 
 #[test]
+fn what_nobody_has_proved_displaces_nothing_until_somebody_gives_their_word() {
+    let last = judge(Policy { last: 1, ..Policy::default() }, 9000);
+    let (now, trusting) =
+        (Judge { trusts_appends: true, ..last.clone() }, Judge { trusts_unproved: true, ..last.clone() });
+    let unproved = Facts { is_unproved: true, ..Facts::default() };
+    let unheard = Facts { awaits_source: true, ..Facts::default() };
+    for (facts, reason, with_word, without) in
+        [(unproved, Reason::Unproved, &trusting, &now), (unheard, Reason::Unheard, &now, &trusting)]
+    {
+        let doubted = |hour| Root { facts: facts.clone(), ..root(hour) };
+        let series = || [root(0), root(1), doubted(2), doubted(3)];
+        assert_eq!(last.verdict(&mut series(), |_| false)[..3], [vec![], vec![reason], vec![reason]]);
+        assert_eq!([survivors(without, series()), survivors(with_word, series())], [vec![1, 2, 3], vec![3]]);
+        assert_eq!(survivors(&last, [root(1), doubted(2), doubted(3), root(4)]), [4]);
+    }
+}
+
+#[test]
+fn no_unproved_version_expires_a_backup_that_would_have_stayed() {
+    for (seed, mut dice) in Dice::each(2000) {
+        let (judge, keys) = (dice.judge(), 1 + dice.roll(2) * 5);
+        let mut series = dice.series(0, 40, keys, seed % 4 == 0);
+        let mut before = kept_despite(&judge, &series, |_| false);
+        series.iter().filter(|root| root.is_delete_marker()).for_each(|marker| _ = before.remove(&marker.version));
+        for mut root in dice.series(200, 20, keys + 1, seed % 2 == 0) {
+            *[&mut root.facts.is_unproved, &mut root.facts.awaits_source][dice.roll(2) as usize] = true;
+            root.version.0 += 1 << 40;
+            series.push(root);
+        }
+        let after = kept_despite(&judge, &series, |_| false);
+        assert!(before.is_subset(&after), "seed {seed}: {before:?}, then {after:?}");
+    }
+}
+
+#[test]
 fn finding_versions_unfit_only_adds_to_what_is_kept() {
     for (seed, mut dice) in Dice::each(2000) {
         let (judge, keys, unfit) = (dice.judge(), 1 + dice.roll(2) * 5, dice.roll(u64::MAX));

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use gridvault_api::{DEFAULT_DOMAIN, Error, Root};
+use gridvault_api::{DEFAULT_DOMAIN, Error, Root, rfc3339};
 use gridvault_client::Synced;
 use gridvault_grpc::Traffic;
 use parking_lot::Mutex;
@@ -116,6 +116,14 @@ impl Tally {
                 let why = "the source has deleted it, but has also deleted others while it was listed. The copy is kept \
                            until a run is sure to have seen what has taken its place";
                 ("overtaken", &mut counts.overtaken, root, Some(why.into()))
+            }
+            Synced::LockedLonger(root, until_ms) => {
+                let why = format!(
+                    "its copy is locked for longer, until {}, and an earlier release did not note whether somebody had \
+                     asked for that. `gridvault lock` at the target gives the original that lock too",
+                    rfc3339(until_ms.saturating_add(999))
+                );
+                ("failed", &mut counts.failed, root, Some(why))
             }
             Synced::Hiding(root) => ("hiding", &mut counts.hiding, root, None),
             Synced::Bucket(root) => {

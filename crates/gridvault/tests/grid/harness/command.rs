@@ -64,7 +64,9 @@ impl Command {
         self.0.spawn().unwrap()
     }
 
-    pub fn run(self) -> Outcome {
+    /// Its input is empty, and no pipe.
+    pub fn run(mut self) -> Outcome {
+        self.0.stdin(Stdio::null());
         self.feed(io::empty())
     }
 
@@ -77,11 +79,13 @@ impl Command {
     pub fn pipe(self, input: impl Read + Send, output: &mut (impl Write + Send)) -> Outcome {
         let line = format!("{:?}", self.0.get_args().collect::<Vec<_>>());
         let mut child = self.spawn();
-        let (mut stdin, stdout) = (child.stdin.take().unwrap(), child.stdout.take().unwrap());
+        let (stdin, stdout) = (child.stdin.take(), child.stdout.take().unwrap());
         let stderr = child.stderr.take().unwrap();
         thread::scope(|scope| {
             // A command that fails stops reading, and its exit code says so.
-            scope.spawn(move || drop(io::copy(&mut io::BufReader::with_capacity(1 << 20, input), &mut stdin)));
+            scope.spawn(move || {
+                drop(stdin.map(|mut to| io::copy(&mut io::BufReader::with_capacity(1 << 20, input), &mut to)))
+            });
             scope.spawn(move || io::copy(&mut io::BufReader::with_capacity(1 << 20, stdout), output).unwrap());
             let stderr = scope.spawn(|| io::read_to_string(stderr).unwrap());
             let (code, peak_memory_bytes) = watch(&mut child);

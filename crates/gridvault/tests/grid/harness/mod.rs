@@ -219,7 +219,7 @@ impl Grid {
 
     #[track_caller]
     pub fn back_up(&self, key: &str, recipe: Recipe) -> Backup {
-        let summary = self.command(&format!("put {key} --json")).feed(recipe.stream()).json();
+        let summary = self.command(&format!("put {key} --trust-pipe --json")).feed(recipe.stream()).json();
         assert_eq!(summary["bytes"], recipe.length());
         Backup { key: key.into(), version: summary["version"].as_u64().unwrap(), recipe, summary }
     }

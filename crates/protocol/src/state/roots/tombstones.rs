@@ -2,7 +2,8 @@
 //! which a mirror deletes its copy. Each kind has a table of its own, so that neither pushes the other out.
 
 use gridvault_api::{
-    BUCKET_KEYS, Deletion, Grant, Key, ListRequest, Root, RootRequest, Serial, Version, VersionId, expiry::PROBATION,
+    BUCKET_KEYS, Deletion, Facts, Grant, Key, ListRequest, Root, RootRequest, Serial, Version, VersionId,
+    expiry::PROBATION,
 };
 use gridvault_block::Domain;
 use imbl::OrdMap;
@@ -35,6 +36,8 @@ pub struct Writer {
 }
 
 impl Writer {
+    const UNKNOWN: Self = Self { token: Serial(0), arrived_ms: 0, is_disowned: false };
+
     /// A copy's probation begins later than its original's, so the original's counts twice. The revocation of a sync's
     /// token says nothing of the versions that it has passed on.
     fn of(root: &Root, deleted_ms: u64) -> Option<Self> {
@@ -55,7 +58,12 @@ pub type Tombstones = OrdMap<(Key, Version), Tombstone>;
 impl Tombstone {
     /// See [`gridvault_api::Shelf::DeletedCopies`].
     pub fn listed(&self, (key, version): (Key, Version)) -> Root {
+        let Writer { token, arrived_ms, is_disowned } = self.writer.unwrap_or(Writer::UNKNOWN);
         Root {
+            token,
+            arrived_ms,
+            by_append: self.writer.is_some(),
+            facts: Facts { is_disowned, ..Facts::default() },
             version,
             id: self.id,
             domain: self.domain,

@@ -1,0 +1,112 @@
+//! Tells the target how the probation of each original has ended.
+//!
+//! The copy of a version that is on probation [awaits its source](api::Facts::awaits_source), and displaces nothing. A later
+//! run disowns it, if the version's token has been revoked in time, or else vouches for it. A tombstone can tell either too.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{FutureExt, TryStreamExt};
+use gridvault_api::{self as api, Amendment, Day, ListRequest, Root, Shelf, VersionId, expiry::PROBATION};
+use tokio::time::timeout;
+
+use super::{
+    Run, Synced, each,
+    listing::{Listed, ids, tombstones},
+    plan::comes_from,
+};
+use crate::{Client, Error, Result};
+
+/// A source that has too few clocks to tell the time may still have all its blocks.
+const TIME_WITHIN: Duration = Duration::from_secs(20);
+
+/// The time by which the source's probations end, or 0 if it does not tell. Any key's peers will do.
+pub(super) async fn time_of(source: &Client, prefix: &str) -> u64 {
+    let Ok(key) = prefix.parse().or_else(|_| "sync".parse()) else { return 0 };
+    timeout(TIME_WITHIN, source.grid_time(&key)).await.map_or(0, |told| told.map_or(0, |time| time.earliest_ms))
+}
+
+/// Whether no revocation at the source can reach this version any more, and none has.
+pub(super) fn has_passed(original: &Root, heard_ms: u64) -> bool {
+    !original.is_on_probation(heard_ms) && !original.facts.awaits_source
+}
+
+fn unchanged(copy: &Root) -> Amendment {
+    Amendment {
+        was_held_until_ms: Some(copy.held_until_ms),
+        is_copied: true,
+        ..Amendment::hold(copy, copy.held_until_ms)
+    }
+}
+
+impl Run<'_> {
+    /// Disowns the copies of the disowned versions that the source has deleted.
+    pub async fn disown_orphans(&self, is_complete: bool) -> Result<()> {
+        let asking = self.deleted_disowned(!is_complete);
+        let Some(disowned) = self.source.unless_down(asking).await? else {
+            if is_complete {
+                (self.report)(Synced::Unlisted);
+            }
+            return Ok(());
+        };
+        if disowned.is_empty() {
+            return Ok(());
+        }
+        let request = ListRequest { days: BTreeSet::from_iter(disowned.values().copied()), ..self.all_versions() };
+        let is_due = |it: &Root| {
+            it.domain == self.to.domain && it.is_copy() && !it.facts.is_disowned && disowned.contains_key(&it.id)
+        };
+        let due: Vec<_> =
+            self.target.pages(request).try_filter(|it| std::future::ready(is_due(it))).try_collect().await?;
+        let disown = async |copy: &Root| {
+            self.settle_update(copy, self.disown(copy).await.map(|()| Some(Synced::Updated(copy.clone()))))
+        };
+        each(&due, |copy| disown(copy).boxed_local()).await
+    }
+
+    /// Vouches for the copies whose originals have passed their probation, as they or their tombstones show.
+    pub async fn vouch_for_copies(&self, listed: &Listed) -> Result<()> {
+        let may_be_due = |copy: &&Root| {
+            copy.facts.awaits_source
+                && !copy.facts.is_disowned
+                && Day::of(copy.began_ms) <= self.last_day_to_vouch_for()
+        };
+        let (mut due, at_source) = (Vec::from_iter(listed.target.iter().filter(may_be_due)), ids(&listed.source));
+        let is_an_orphan = |copy: &&Root| comes_from(copy, &self.from) && !at_source.contains(&copy.id);
+        let orphans = Vec::from_iter(due.iter().copied().filter(is_an_orphan));
+        let shelf = Shelf::DeletedOriginals;
+        let asking = tombstones(&self.source.client, self.from.domain, shelf, &self.options.prefix, &orphans);
+        let buried = self.source.unless_down(asking).await?.unwrap_or_default();
+        // A tombstone that has forgotten its writer cannot tell of a revocation.
+        let originals = listed.source.iter().chain(buried.iter().filter(|tombstone| tombstone.by_append));
+        let passed = BTreeSet::from_iter(originals.filter(|it| has_passed(it, self.heard_ms)).map(|it| it.id));
+        due.retain(|copy| passed.contains(&copy.id));
+        let vouch = async |copy: &Root| {
+            let vouched = self.amend(copy, Amendment { vouches: true, ..unchanged(copy) }).await;
+            self.settle_update(copy, vouched.map(|()| None))
+        };
+        each(&due, |copy| vouch(copy).boxed_local()).await
+    }
+
+    /// No version that began on a later day has passed its probation.
+    pub fn last_day_to_vouch_for(&self) -> Day {
+        Day::of(self.heard_ms.saturating_sub(PROBATION.as_millis() as u64))
+    }
+
+    pub async fn disown(&self, copy: &Root) -> Result<()> {
+        self.amend(copy, Amendment { disowns: true, ..unchanged(copy) }).await
+    }
+
+    /// Each with the day on which it began.
+    async fn deleted_disowned(&self, partial: bool) -> Result<BTreeMap<VersionId, Day>> {
+        let request = ListRequest { shelf: Shelf::DeletedDisowned, partial, ..self.all_versions() };
+        let buried: Vec<Root> = match self.source.client.pages(request).try_collect().await {
+            // A release that does not know this shelf remembers no writers.
+            Err(Error::Refused(api::Error::Invalid(_))) => Vec::new(),
+            buried => buried?,
+        };
+        Ok(buried.iter().filter(|it| it.domain == self.from.domain).map(|it| (it.id, Day::of(it.began_ms))).collect())
+    }
+}
