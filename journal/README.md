@@ -263,6 +263,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1582 [Jobs, threads, and sources that hang](1582-jobs-threads-and-sources-that-hang.md)
 - 3460 [In doubt the second site keeps, and says so](3460-in-doubt-the-second-site-keeps.md)
 - 3461 [What nobody has proved displaces nothing](3461-what-nobody-has-proved-displaces-nothing.md)
+- 3430 [A series is stated, and guards read trails](3430-a-series-is-stated.md)
 - 3490 [A source's failure never passes for its end](3490-a-sources-failure-never-passes-for-its-end.md)
 - 3491 [Hard links and holes on shares](3491-hard-links-and-holes-on-shares.md)
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)

@@ -162,6 +162,10 @@ pub enum AdminCommand {
         domain: String,
         number: Domain,
     },
+    /// Read a trail of the caller's domain, as far as its prefix covers the keys. It needs only the read role.
+    ReadTrail(crate::Trail),
+    /// Ask whether the caller's token has ever sealed a backup. It needs only the read role.
+    HasSealed,
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -269,6 +273,8 @@ pub enum AdminReply {
     Expectations(BTreeMap<Serial, Expectation>),
     /// For a change of a domain that has [`DomainChange::Rules`]: the same changes, with the policies that have resulted.
     Merged(Vec<DomainChange>),
+    Steps(crate::Steps),
+    HasSealed(bool),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -303,7 +309,7 @@ impl AdminReply {
             | Self::Tokens(_)
             | Self::AuditEvents(_) => true,
             Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
-            Self::Jobs(_) | Self::Expectations(_) | Self::Merged(_) => true,
+            Self::Jobs(_) | Self::Steps(_) | Self::HasSealed(_) | Self::Expectations(_) | Self::Merged(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -1,18 +1,21 @@
 //! Last night: which backups are done, running, failed or overdue.
 //!
-//! A *job* is what one token backs up under one key, or under keys that differ only in their dates, or into one S3 bucket.
+//! A *job* is what one token backs up as one [`Series`].
 
 use std::time::Duration;
 
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, Result, Role, Serial, SignedTime, Version};
+use crate::{Error, Key, Result, Role, Serial, Series, SignedTime, Version};
 
 /// What a client says of a backup that has made no version: that it is running, or has failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobReport {
     pub key: Key,
+    /// As in [`crate::Retention::series`].
+    #[serde(default)]
+    pub series: Option<Series>,
     /// What [`crate::BlockApi::time`] has just said. It orders reports, so one that arrives late changes nothing.
     pub time: SignedTime,
     /// How long the backup had run by then.

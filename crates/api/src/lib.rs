@@ -26,6 +26,7 @@ mod series;
 mod status;
 mod stems;
 mod token;
+mod trail;
 
 pub use abandoned::{AbandonCost, Abandoned, LostRoots};
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
@@ -58,6 +59,7 @@ pub use status::{
 };
 pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
+pub use trail::{Homes, MAX_STEPS, Mounts, Step, Steps, Trail, place_of};
 
 /// Everything that a gateway serves: the block API and the admin API.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -4,8 +4,9 @@
 //! Times are left out of every stem. Any other number may count nights or name a host, and the key does not say which.
 //! So a key has several stems, each without one such number.
 //!
-//! This is policy. Hints keep only a stem's hash, so a change here costs some backups their base for one night. It may
-//! also rename jobs, whose old names then become overdue.
+//! Stems only suggest a base, where a wrong guess costs time. No job and no guard goes by them: those use the
+//! [series](crate::Series). Hints keep only a stem's hash, so a change of the stems costs some backups their base for one
+//! night. But [`Key::job_name`] must never change its answers, since old disks are converted with it.
 
 use std::{ops::Range, sync::LazyLock};
 
@@ -24,10 +25,8 @@ pub struct Stems {
     pub timeless: Vec<Address>,
     /// These also leave out one number.
     pub numberless: Vec<Address>,
-    /// The one of the timeless that all keys share which [differ only in their moments](Key::differs_only_in_moment).
-    pub series: Option<Address>,
-    /// What all of the key's [kin](Key::differences_from) share. Only sealed versions leave a hint under it.
-    pub sealed_kin: Option<Address>,
+    /// The one stem under which an unfinished root leaves its hint. No version has it.
+    pub unfinished: Option<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -94,13 +93,8 @@ impl Stems {
         if key.is_reserved() {
             return Self::default();
         }
-        let (moments, numbers, key) = (key.moments(), key.numbers(), key.as_str().as_bytes());
-        let series = (!moments.is_empty()).then(|| address_without(domain, key, moments.iter()));
-        // A key without any number differs from its kin only in its moments.
-        let sealed_kin =
-            (!numbers.is_empty()).then(|| address_without(domain, key, in_order(&moments, &numbers).iter()));
-        let sealed_kin = sealed_kin.map(|stem| Address(blake3::hash(&stem.0).into()));
-        let mut stems = Self { series, sealed_kin, ..Self::default() };
+        let (moments, key, mut stems) = (key.moments(), key.as_str().as_bytes(), Self::default());
+        let momentless = (!moments.is_empty()).then(|| address_without(domain, key, moments.iter()));
         let parts = variable_parts(key);
         let stem = |number: Option<usize>| {
             let left_out =
@@ -120,7 +114,8 @@ impl Stems {
                 if matches!(key[time.end..parts[index].1.start], [b'-' | b'_' | b'.' | b' ']));
             if follows_a_time { &mut stems.timeless } else { &mut stems.numberless }.push(stem(Some(index)));
         }
-        stems.timeless.extend(series.filter(|series| !stems.timeless.contains(series)));
+        stems.timeless.extend(momentless.filter(|stem| !stems.timeless.contains(stem)));
+        stems.unfinished = momentless.or(stems.timeless.first().copied()).map(|stem| Address(stem.0.map(|byte| !byte)));
         stems
     }
 }
@@ -143,22 +138,6 @@ impl Key {
         name
     }
 
-    /// The key's whole dates, as it spells them, without their times of day.
-    pub fn dates(&self) -> Vec<&str> {
-        let day = |span: Range<usize>| {
-            let date = &self.as_str()[span];
-            let last = date.as_bytes().windows(2).position(|two| matches!(two, [b'0'..=b'9', b't' | b'T']));
-            last.map_or(date, |last| &date[..=last])
-        };
-        self.whole_dates().into_iter().map(day).collect()
-    }
-
-    /// Like [`Self::differs_only_in_time`], but only whole dates count. Use it where a wrong guess would do harm.
-    pub fn differs_only_in_date(&self, other: &Self) -> bool {
-        let stem = |key: &Self| address_without(Domain::SHARED, key.as_str().as_bytes(), key.whole_dates().iter());
-        stem(self) == stem(other)
-    }
-
     /// Whether the keys are equal but for their dates, times of day and seconds since 1970. Unlike
     /// [`Self::differs_only_in_time`], it takes no word alone for a time: `home/jan` and `home/may` may be two people's.
     pub fn differs_only_in_moment(&self, other: &Self) -> bool {
@@ -169,31 +148,6 @@ impl Key {
     /// What the keys begin with that differ from this one only in their moments. `None` if it has none.
     pub fn before_moment(&self) -> Option<&str> {
         self.as_str().get(..self.moments().first()?.start)
-    }
-
-    /// Keys are *kin* if they are equal but for their moments and numbers. That takes in every way to write a date or to
-    /// count nights, and numbered hosts as well. Returns the places of the numbers that differ, unless the keys are no kin.
-    pub fn differences_from(&self, other: &Self) -> Option<Vec<usize>> {
-        let [(shape, own), (other_shape, others)] = [self, other].map(|key| {
-            let (text, numbers) = (key.as_str().as_bytes(), key.numbers());
-            let shape = address_without(Domain::SHARED, text, in_order(&key.moments(), &numbers).iter());
-            (shape, Vec::from_iter(numbers.into_iter().map(|span| &text[span])))
-        });
-        let differs = |place: &usize| own.get(*place) != others.get(*place);
-        (shape == other_shape).then(|| (0..own.len().max(others.len())).filter(differs).collect())
-    }
-
-    /// What the key's [kin](Self::differences_from) begin with. `None` if they differ from it only in their moments.
-    pub fn before_kin_differ(&self) -> Option<&str> {
-        let first = self.numbers().first()?.start;
-        self.as_str().get(..self.moments().first().map_or(first, |moment| first.min(moment.start)))
-    }
-
-    /// The variable parts that lie in no moment, such as `17` or `mon`.
-    fn numbers(&self) -> Vec<Range<usize>> {
-        let moments = self.moments();
-        let is_apart = |span: &Range<usize>| moments.iter().all(|it| span.end <= it.start || it.end <= span.start);
-        variable_parts(self.as_str().as_bytes()).into_iter().map(|(_, span)| span).filter(is_apart).collect()
     }
 
     fn moments(&self) -> Vec<Range<usize>> {
@@ -245,12 +199,6 @@ fn variable_parts(key: &[u8]) -> Vec<(Kind, Range<usize>)> {
     }
     parts.sort_by_key(|(_, span)| span.start);
     parts
-}
-
-fn in_order(moments: &[Range<usize>], numbers: &[Range<usize>]) -> Vec<Range<usize>> {
-    let mut spans = [moments, numbers].concat();
-    spans.sort_by_key(|span| span.start);
-    spans
 }
 
 fn address_without<'a>(domain: Domain, key: &[u8], spans: impl Iterator<Item = &'a Range<usize>>) -> Address {
@@ -337,7 +285,8 @@ mod tests {
 
     #[test]
     fn nothing_that_follows_a_date_is_taken_for_part_of_it_but_a_time_after_a_t() {
-        let is_series = |[a, b]: &[&str; 2]| a.parse::<Key>().unwrap().differs_only_in_date(&b.parse().unwrap());
+        let is_series =
+            |[a, b]: &[&str; 2]| a.parse::<Key>().unwrap().job_name() == b.parse::<Key>().unwrap().job_name();
         for keys in [
             ["vm-2030-01-10", "vm-2030-01-11"],
             ["web-01-2030-01-10", "web-01-2030-01-11"],
@@ -377,8 +326,8 @@ mod tests {
     }
 
     #[test]
-    fn nights_are_one_series_however_their_moments_are_written_and_people_and_hosts_are_not() {
-        for (one, other, is_one_series) in [
+    fn nights_are_alike_however_their_moments_are_written_and_people_and_hosts_are_not() {
+        for (one, other, are_alike) in [
             ("2027-01-03", "2027-01-04", true),
             ("2027-01-03_03-17-59", "2027-01-04_23-00-01", true),
             ("2027-01-03_03-17", "2027-01-04_04-00", true),
@@ -393,7 +342,7 @@ mod tests {
             ("jan", "may", false),
         ] {
             let [one, other] = [one, other].map(|text| format!("web/{text}").parse::<Key>().unwrap());
-            assert_eq!(one.differs_only_in_moment(&other), is_one_series, "{one}");
+            assert_eq!(one.differs_only_in_moment(&other), are_alike, "{one}");
         }
     }
 }

@@ -120,7 +120,11 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         AdminReply::Domains(_) | AdminReply::Usage(_) | AdminReply::Ticket(_) | AdminReply::WouldAbandon(_) => {
             Vec::new()
         }
-        AdminReply::Jobs(_) | AdminReply::Expectations(_) | AdminReply::Merged(_) => Vec::new(),
+        AdminReply::Jobs(_)
+        | AdminReply::Steps(_)
+        | AdminReply::HasSealed(_)
+        | AdminReply::Expectations(_)
+        | AdminReply::Merged(_) => Vec::new(),
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }

@@ -51,6 +51,7 @@ pub use get::{Download, Shown, TreeReader, Wholeness};
 use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{LastCheck, Mended, OptionalReads, Piece, PutOptions, Staged, Stored, Trailer};
+pub use reporting::Naming;
 pub use roots::{Change, RequestName};
 pub use sealing::Sealing;
 pub use sync::{SyncOptions, SyncProgress, Synced};

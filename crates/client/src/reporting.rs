@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, fmt::Display, time::Duration};
 
-use gridvault_api::{self as api, AdminCommand, AdminReply, JobReport, Key, LastNight};
+use gridvault_api::{self as api, AdminCommand, AdminReply, JobReport, Key, LastNight, Series};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result};
@@ -13,18 +13,36 @@ const RUNNING_AFTER: Duration = Duration::from_secs(3);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// What a backup is called.
+#[derive(Clone, Debug)]
+pub struct Naming {
+    pub key: Key,
+    /// `None` unless the user has stated it.
+    pub series: Option<Series>,
+}
+
+impl From<Key> for Naming {
+    fn from(key: Key) -> Self {
+        Self { key, series: None }
+    }
+}
+
 impl Client {
-    /// Runs `work`, which is a backup of `key` or a step towards one, and keeps the grid's record of its job. The outcome
+    /// Runs `work`, which is a backup or a step towards one, and keeps the grid's record of its job. The outcome
     /// never depends on a report: a job of which the grid hears nothing becomes overdue all the same.
-    pub async fn reporting<T, E: Display>(&self, key: &Key, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    pub async fn reporting<T, E: Display>(
+        &self,
+        naming: &Naming,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let began = Instant::now();
         let outcome = tokio::select! {
             biased;
             outcome = work => outcome,
-            never = self.keep_reporting(key, began) => match never {},
+            never = self.keep_reporting(naming, began) => match never {},
         };
         if let Some(failure) = outcome.as_ref().err().map(|error| self.words_for(error)) {
-            let _ = timeout(FAILURE_TIMEOUT.min(self.options.timeout), self.report(key, began, Some(failure))).await;
+            let _ = timeout(FAILURE_TIMEOUT.min(self.options.timeout), self.report(naming, began, Some(failure))).await;
         }
         outcome
     }
@@ -62,20 +80,17 @@ impl Client {
         words
     }
 
-    async fn keep_reporting(&self, key: &Key, began: Instant) -> Infallible {
+    async fn keep_reporting(&self, naming: &Naming, began: Instant) -> Infallible {
         sleep(RUNNING_AFTER).await;
         loop {
             let pause = JobReport::pause_after(began.elapsed());
-            let _ = futures::future::join(timeout(pause, self.report(key, began, None)), sleep(pause)).await;
+            let _ = futures::future::join(timeout(pause, self.report(naming, began, None)), sleep(pause)).await;
         }
     }
 
-    async fn report(&self, key: &Key, began: Instant, failure: Option<String>) -> Result<()> {
-        let quiet = self.quiet();
-        let (time, elapsed_ms) = (quiet.time(key).await?, began.elapsed().as_millis() as u64);
-        quiet
-            .execute(AdminCommand::ReportJob(JobReport { key: key.clone(), time, elapsed_ms, failure }))
-            .await
-            .map(drop)
+    async fn report(&self, naming: &Naming, began: Instant, failure: Option<String>) -> Result<()> {
+        let (quiet, Naming { key, series }) = (self.quiet(), naming.clone());
+        let (time, elapsed_ms) = (quiet.time(&key).await?, began.elapsed().as_millis() as u64);
+        quiet.execute(AdminCommand::ReportJob(JobReport { key, series, time, elapsed_ms, failure })).await.map(drop)
     }
 }

@@ -17,12 +17,13 @@ use crate::{
     mend::mend,
     mount_points::{Expected, check_above},
     pieces,
+    predecessors::Predecessors,
     reuse::{Previous, Reused, reuse},
     scan::scan,
     so_far::SoFar,
     source::{Source, Totals},
     spooled::Spooled,
-    trust::Trust,
+    trust::{Trust, place_of},
 };
 
 #[derive(Clone, Debug, Default)]
@@ -86,6 +87,8 @@ pub struct BackedUp {
     pub read_files: usize,
     pub read_bytes: u64,
     pub problems: Vec<Problem>,
+    /// Its mounts were to be checked, and there was no earlier backup to check them against.
+    pub is_first: bool,
 }
 
 /// Stores the directory at `path` as a new version of `key`.
@@ -168,7 +171,7 @@ impl Backup<'_> {
         }
         let (root, files, longest_wait) = (root.clone(), catalog.entries.len() - 1, Duration::ZERO);
         let stored = Stored { bytes: root.bytes, root, new_bytes: bytes, sent_bytes: bytes, longest_wait };
-        Ok(Some(BackedUp { stored, files, read_files: 0, read_bytes: bytes, problems: Vec::new() }))
+        Ok(Some(BackedUp { stored, files, read_files: 0, read_bytes: bytes, problems: Vec::new(), is_first: false }))
     }
 
     /// The backup to build on, or why it is useless, and the mount points at which files are expected.
@@ -181,9 +184,18 @@ impl Backup<'_> {
         let mut expected = Expected::default();
         if self.options.put.refuse_empty {
             let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
-            let named = self.options.put.base.as_ref();
-            let added = expected.add(&reads.client, self.key, self.path, named, &bases, at_hand).await;
-            expected.unknown = added.err().map(|why| why.to_string());
+            let adding = async {
+                let (series, place) =
+                    Predecessors::find(&reads.client, self.key, self.path, &self.options.put, &bases).await?;
+                expected.is_place_unknown = place.is_none();
+                expected.is_first = true;
+                for earlier in [series].iter().chain(&place) {
+                    expected.is_first &= earlier.roots.is_empty() && earlier.above.is_none();
+                    expected.add(&reads.client, earlier, at_hand).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            expected.unknown = adding.await.err().map(|why| why.to_string());
         }
         Ok((previous, expected))
     }
@@ -192,7 +204,13 @@ impl Backup<'_> {
     /// and may change a file in the same tick.
     async fn previous(&self, client: &Client, bases: &[Root]) -> Result<Option<Previous>> {
         let BackupOptions { token, read_all, put, .. } = self.options;
-        let series = bases.iter().filter(|root| is_directory(root) && root.key.differs_only_in_date(self.key));
+        let named = match put.base.as_ref().filter(|_| put.series.is_some() && !read_all) {
+            Some(key) => client.newest_own(key).await?,
+            None => None,
+        };
+        let (series, unfinished) = (put.series_of(self.key), bases.iter().filter(|root| root.is_unfinished()));
+        let offered = unfinished.chain(&named).chain(bases);
+        let series = offered.filter(|root| is_directory(root) && (root.key == *self.key || root.series == series));
         let usable = series.filter(|root| !read_all && (put.is_resumable || !root.is_unfinished()));
         let mut own = usable.filter(|root| token.is_none_or(|token| root.is_written_by(token)));
         Ok(match own.find_map(|root| Some((root, Trust::of(client, root)?))) {
@@ -250,10 +268,16 @@ impl Backup<'_> {
             ))
         };
         let (trust, above, mut scanned) = blocking(look).await?;
-        let missing = check_above(mount_points, above);
+        let mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
+        let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
         self.options.put.progress.expect_mount_above(expected.unwrap_or(0));
         scanned.problems.extend(missing);
+        if mount_points.is_place_unknown {
+            let what = "its mounts are compared only with its series, since a supernode is down; so no rule of retention \
+                        lets this version take the place of another";
+            scanned.problems.push(Problem::new(Severity::Warning, "".as_ref(), what));
+        }
         let so_far = Arc::new(SoFar {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
             items: scanned.items.clone(),
@@ -265,12 +289,14 @@ impl Backup<'_> {
         let options = PutOptions {
             kind: gridvault_api::Kind::Directory,
             metadata: trust.into_metadata().into(),
+            // The next backup of this path must look past one that has not been compared with the last.
+            place: (!mount_points.is_place_unknown).then(|| place_of(self.path)),
+            is_unproved: self.options.put.is_unproved || mount_points.is_place_unknown,
             salt: previous.map(|(root, _)| root.salt),
             trailer: Some(so_far.clone()),
             ..self.options.put.clone()
         };
         let putting = self.client.put_pieces(self.key, pieces, options);
-        let mount_points = mount_points.clone();
         let producing = async {
             if let Some((previous, _)) = previous {
                 let reads = self.client.for_optional_reads().await?;
@@ -283,7 +309,7 @@ impl Backup<'_> {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),
             (stored, totals) => {
                 let (stored, Totals { files, read_files, read_bytes, problems }) = (stored?, totals?);
-                Ok(BackedUp { stored, files, read_files, read_bytes, problems })
+                Ok(BackedUp { stored, files, read_files, read_bytes, problems, is_first })
             }
         }
     }

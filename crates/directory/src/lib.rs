@@ -26,6 +26,7 @@ mod mount_points;
 mod moves;
 mod names;
 mod pieces;
+mod predecessors;
 mod privacy;
 mod privileges;
 mod read;

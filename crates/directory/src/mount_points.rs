@@ -10,12 +10,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridvault_api::{Doubt, Key, Root};
+use gridvault_api::Root;
 use gridvault_client::Client;
 
 use crate::{
-    BackupOptions, Problem, Result, Severity, inventory::Inventory, is_directory, items::Item, reuse::Previous,
-    spooled::Spooled, trust::Trust,
+    BackupOptions, Problem, Result, Severity,
+    inventory::Inventory,
+    items::Item,
+    predecessors::Predecessors,
+    reuse::Previous,
+    spooled::Spooled,
+    trust::{Trust, Volumes},
 };
 
 /// Part of the format, since later backups recognise a missing mount by it.
@@ -28,53 +33,28 @@ pub(crate) struct Expected {
     paths: BTreeSet<PathBuf>,
     /// How many folders above the top the mount point that holds it lies, unless that is `/` or the top itself.
     pub above: Option<u8>,
+    /// Of a backup by release 0.2.0, which did not record that, but did record the top's volume.
+    without_above: Option<Trust>,
+    /// No earlier backup was found.
+    pub is_first: bool,
+    /// The last backup of the same machine and path is out of reach, though that of the series is not.
+    pub is_place_unknown: bool,
     /// Why there may be others.
     pub unknown: Option<String>,
 }
 
 impl Expected {
-    /// Adds what the versions before a new one of `key` expect. `bases` are those that the grid has offered. If there
-    /// are no such versions, those of the base that the user has `named` count. So does a later backup of `top` under a key
-    /// with other numbers.
-    pub async fn add(
-        &mut self,
-        client: &Client,
-        key: &Key,
-        top: &Path,
-        named: Option<&Key>,
-        bases: &[Root],
-        previous: Option<&Previous>,
-    ) -> Result<()> {
-        let mut series = client.series_among(key, bases.iter().filter(|root| is_directory(root)).cloned().collect());
-        if let Some(newest) = series.iter().max_by_key(|root| root.time_ms)
-            && is_checked(newest)
-            && !Client::may_be_of_neighbours(key, &series)
-        {
-            return self.add_those_of(client, &[newest], previous).await;
-        }
-        series = client.series(key).await?;
-        if let Some(named) = named.filter(|_| series.is_empty()) {
-            series = client.series(named).await?;
-            // Another machine has other mounts.
-            series.retain(|root| Trust::of(client, root).is_some());
-        }
-        series.retain(is_directory);
-        self.add_those_of(client, &last_of(key, &series), previous).await?;
-
-        // A number that is a month comes again, so the series may be older than its kin.
-        let since_ms = series.first().map_or(0, |newest| newest.time_ms);
-        let mut kin = client.kin(key).await?;
-        kin.retain(|root| root.time_ms > since_ms && Trust::of(client, root).is_some_and(|it| it.is_of(top)));
-        self.add_those_of(client, &last_of(key, &kin), previous).await
-    }
-
-    async fn add_those_of(&mut self, client: &Client, earlier: &[&Root], previous: Option<&Previous>) -> Result<()> {
+    /// Adds what these backups expect.
+    pub async fn add(&mut self, client: &Client, earlier: &Predecessors, previous: Option<&Previous>) -> Result<()> {
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
-        self.above =
-            earlier.iter().map(|root| root.facts.mount_above).filter(|steps| *steps > 0).chain(self.above).min();
-        for root in earlier.iter().filter(|root| !root.facts.has_no_mounts) {
+        let above = earlier.roots.iter().map(|root| root.facts.mount_above).chain(earlier.above);
+        self.above = above.filter(|steps| *steps > 0).chain(self.above).min();
+        for root in earlier.roots.iter().filter(|root| !root.facts.has_no_mounts) {
+            if let Some(trust) = Trust::of(reader(root), root).filter(Trust::has_no_place) {
+                self.without_above = Some(trust);
+            }
             let paths = match previous.filter(|it| it.root.address == root.address) {
                 Some(previous) => expected_after(&previous.catalog),
                 None => Spooled::fetch(reader(root), root).await.and_then(|catalog| expected_after(&catalog)),
@@ -86,16 +66,19 @@ impl Expected {
         }
         Ok(())
     }
-}
 
-fn is_checked(root: &Root) -> bool {
-    root.facts.doubt != Some(Doubt::MountUnchecked)
-}
-
-/// Those of these versions, the newest first, that say what the next one expects.
-fn last_of<'a>(key: &Key, roots: &'a [Root]) -> Vec<&'a Root> {
-    let checked = Client::latest(key, roots.iter().filter(|root| is_checked(root)));
-    roots.first().filter(|newest| !is_checked(newest)).into_iter().chain(checked).collect()
+    /// If the top's volume is not the one that release 0.2.0 saw, a mount nearer than the one `found` may have failed since.
+    pub fn after_a_look_at(&self, top: &Path, found: Option<u8>, volumes: &Volumes) -> Self {
+        let mut expected = self.clone();
+        if self.without_above.as_ref().is_some_and(|trust| !trust.has_same_top(volumes)) {
+            match found.unwrap_or(top.iter().skip(1).count().try_into().unwrap_or(u8::MAX)) {
+                0 => {}
+                1 => _ = expected.paths.insert(PathBuf::new()),
+                steps => expected.above = expected.above.or(Some(steps - 1)),
+            }
+        }
+        expected
+    }
 }
 
 /// A backup that may lack others besides also gets a name for "all but those that are `present`".

@@ -14,7 +14,7 @@ use std::{
     fs,
     hash::{DefaultHasher, Hash, Hasher},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
 
@@ -51,6 +51,14 @@ impl Volumes {
         *mountings ^= hash(&(path, volume.mounting));
         *homes ^= hash(&(path, volume.home));
         group
+    }
+
+    fn has_same(&self, later: &Self, group: u8, is_same_boot: bool) -> bool {
+        match (self.0.get(&group), later.0.get(&group)) {
+            (Some(then), Some(now)) if is_same_boot => then.0 == now.0,
+            (Some(then), Some(now)) => then.1 == now.1,
+            _ => false,
+        }
     }
 }
 
@@ -90,15 +98,21 @@ impl Trust {
         self.place == Some(hash(&top))
     }
 
+    /// Whether it is of release 0.2.0.
+    pub fn has_no_place(&self) -> bool {
+        self.place.is_none()
+    }
+
+    /// Whether the top is known to lie on the same file system in a scan that has found these `volumes`.
+    pub fn has_same_top(&self, volumes: &Volumes) -> bool {
+        self.volumes.has_same(volumes, 0, false) || self.volumes.has_same(volumes, 0, self.boot == uptime().0)
+    }
+
     /// Judges a file of a scan that has found these `volumes`, given that it has the stamp that this backup saw.
     pub fn believer(&self, volumes: &Volumes, is_frozen_snapshot: bool) -> impl Fn(&Item) -> Belief {
         let is_same_boot = self.boot == uptime().0;
         move |item| {
-            let is_same_volume = |group| match (self.volumes.0.get(&group), volumes.0.get(&group)) {
-                (Some(then), Some(now)) if is_same_boot => then.0 == now.0,
-                (Some(then), Some(now)) => then.1 == now.1,
-                _ => false,
-            };
+            let is_same_volume = |group| self.volumes.has_same(volumes, group, is_same_boot);
             let Seen { volume_group, volume_stays_itself, .. } = item.seen;
             let needs_one_reading =
                 volume_stays_itself && (is_same_boot || is_frozen_snapshot || volume_group.is_none());
@@ -149,8 +163,18 @@ impl Trust {
     }
 }
 
+/// The [`gridvault_api::Facts::place`] of the directory at this absolute path.
+pub(crate) fn place_of(top: &Path) -> [u8; 16] {
+    let (machine, top) = (names_of_this_machine().map(Option::unwrap_or_default), PathBuf::from_iter(top));
+    gridvault_api::place_of(&machine.join(&0), top.as_os_str().as_encoded_bytes())
+}
+
 fn this_machine() -> u64 {
-    hash(&(RULES, ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| fs::read(path).ok())))
+    hash(&(RULES, names_of_this_machine()))
+}
+
+fn names_of_this_machine() -> [Option<Vec<u8>>; 2] {
+    ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| fs::read(path).ok())
 }
 
 /// If a new compiler hashes differently, that costs one full read.

@@ -48,7 +48,7 @@ async fn back_up(client: &Client, number: u64, nights: u64) -> anyhow::Result<()
         client.put(&key, content, PutOptions::default()).await?;
     }
     if number % 1999 == 7 {
-        _ = client.reporting(&key, async { Err::<(), _>("pg_dump failed (exit status: 1)") }).await;
+        _ = client.reporting(&key.clone().into(), async { Err::<(), _>("pg_dump failed (exit status: 1)") }).await;
     }
     Ok(())
 }

@@ -39,6 +39,7 @@ mod serve;
 mod shunned;
 mod store;
 mod tasks;
+mod trails;
 mod unsent;
 mod wait;
 

@@ -32,6 +32,7 @@ use gridvault_wire::{
     reject,
     roll_call::RollCall,
     round::{Conclude, Pull, Step},
+    trails::{AddStep, HasSealed, MarkSealer, OweStep, ReadTrail},
     usage::{AskUsage, ReadUsage},
 };
 use tokio::time::timeout;
@@ -139,6 +140,11 @@ impl Service for Node {
             FreeDomains => |request| self.leaders.get(request.leader)?.free_domains(request).await,
             StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
+            AddStep => |request| self.leaders.get(request.leader)?.add_step(request).await,
+            OweStep => |request| self.leaders.get(request.leader)?.owe_step(request).await,
+            ReadTrail => |request| self.leaders.get(request.leader)?.read_trail(request).await,
+            MarkSealer => |request| self.leaders.get(request.leader)?.mark_sealer(request).await,
+            HasSealed => |request| self.leaders.get(request.leader)?.has_sealed(request).await,
             ChangeJob => |request| self.leaders.get(request.leader)?.change_job(request).await,
             ReadJobs => |request| self.leaders.get(request.leader)?.answer(request).await,
             AskUsage => |request| Ok(ask_for_usage(&self.coordinators, &request).await?),

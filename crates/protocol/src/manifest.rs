@@ -188,6 +188,8 @@ pub enum Record {
     /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
     /// stamp's time, as it is while the wall clocks are behind.
     Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
+    /// Adds a backup to a trail, or marks a token that seals.
+    Trail(crate::state::TrailChange),
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.

@@ -176,6 +176,8 @@ pub struct ChainReport {
     pub name_changes: u64,
     /// The last epoch in which this leader has applied the domains' retention policies.
     pub retained: Epoch,
+    /// See [`crate::state::Trails::are_behind`].
+    pub owes_steps: bool,
     /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each
     /// with that time.
     pub awaited: Vec<(u8, Duration)>,

@@ -15,6 +15,7 @@ pub mod peer;
 pub mod roll_call;
 pub mod round;
 mod rpc;
+pub mod trails;
 pub mod usage;
 
 pub use rpc::{Fault, Incoming, Request, VERSION, ask, ask_encoded, decode_reply, encode_request, reject};

@@ -43,6 +43,8 @@ def call(grid, domain, op, *arguments, token=None, only=None, timeout=60, harm=N
     sealed = [f"--secret={SECRET}"] * (
         "sealed" in entry.get("key", "") and op in "put backup get restore diff files verify".split()
     )
+    # One token makes both sealed and plain backups.
+    sealed = sealed or ["--unsealed"] * (op in ("put", "backup"))
     command = [
         BIN,
         f"--config={grid.config(token or domain or 'admin', only)}",

@@ -53,7 +53,10 @@ impl AccessActivity {
                 let options =
                     PutOptions { replace: dice.chance(0.3), lock: Some(any_end(user)), ..PutOptions::default() };
                 user.client
-                    .reporting(key, user.put(key, &content, stream::iter([Ok(content.clone())]), options))
+                    .reporting(
+                        &key.clone().into(),
+                        user.put(key, &content, stream::iter([Ok(content.clone())]), options),
+                    )
                     .await?;
             }
             Self::Lock => {

@@ -52,6 +52,7 @@ pub fn to_watch(grant: &Grant) -> Right {
 pub fn to_order(grant: &Grant, command: &AdminCommand) -> Right {
     let may = match command {
         AdminCommand::ReportJob(report) => grant.role >= Role::Append && may_name(grant, &report.key),
+        AdminCommand::ReadTrail(_) | AdminCommand::HasSealed => grant.role >= Role::Read,
         _ => grant.role == Role::Admin,
     };
     if may { Right::Depends } else { Right::No }

@@ -312,6 +312,8 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Ticket(_)
         | AdminReply::Merged(_)
         | AdminReply::Jobs(_)
+        | AdminReply::Steps(_)
+        | AdminReply::HasSealed(_)
         | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,
     }

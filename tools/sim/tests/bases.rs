@@ -77,10 +77,6 @@ fn failed_small_and_deleted_backups_do_not_hide_the_last_good_one() {
     grid.delete("db/2027-01-06");
     assert_eq!(bases(&grid, "db/2027-01-07"), ["db/2027-01-01"]);
     grid.delete("db/2027-01-01");
-    assert_eq!(bases(&grid, "db/2027-01-07"), ["db/2027-01-05T12"]);
-    for day in 2..6 {
-        grid.delete(&format!("db/2027-01-0{day}T12"));
-    }
     assert_eq!(bases(&grid, "db/2027-01-07"), [""; 0]);
 }
 
@@ -146,23 +142,6 @@ fn a_fleet_with_like_names_does_not_send_every_commit_through_one_leader() {
     grid.wait(Duration::from_secs(10));
     back_up(&grid, "host-500");
     assert_eq!(bases(&grid, "host-501"), ["host-500"]);
-}
-
-#[test]
-fn the_last_host_of_a_fleet_learns_of_its_own_sealed_night_too() {
-    let grid = grid_with(|shape| shape.nodes = 12);
-    let token = |host: u32| Grant {
-        serial: Serial(100 + host),
-        role: Role::Append,
-        prefix: format!("web{host}/"),
-        ..Grant::founder()
-    };
-    for host in 0..500 {
-        grid.put_until(&token(host), true, &format!("web{host}/202701"), grid.data(100), None, Default::default());
-    }
-    for host in 470..500 {
-        assert_eq!(bases_for(&grid, &token(host), &format!("web{host}/202702")), [format!("web{host}/202701")]);
-    }
 }
 
 #[test]

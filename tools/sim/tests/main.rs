@@ -34,6 +34,7 @@ mod status;
 mod stragglers;
 mod sweeps;
 mod tokens;
+mod trails;
 mod wide;
 
 /// A run takes an eighth less time than with glibc's, and is the same run (journal 3570).

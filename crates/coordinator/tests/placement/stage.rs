@@ -176,6 +176,7 @@ impl Script {
             ChainReport {
                 name_changes: 0,
                 retained: Default::default(),
+                owes_steps: false,
                 prefix: supernode.prefix,
                 term: supernode.term,
                 condition: Condition::Open,

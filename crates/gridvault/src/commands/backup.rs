@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
-use gridvault_api::Key;
+use gridvault_api::{Doubt, Key};
 use gridvault_directory::{BackedUp, BackupOptions, Problem, Severity};
 
 use super::{
@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(long)]
     allow_missing_attributes: bool,
     #[command(flatten)]
-    version: VersionArgs,
+    pub version: VersionArgs,
     /// Print a JSON summary: the fields of `put --json`, and files, read_files, read_bytes, failed_files and incomplete
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
@@ -57,7 +57,7 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key)).await?;
+    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key).as_ref()).await?;
     args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
 }
 
@@ -81,7 +81,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
     let started = Instant::now();
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
     let backing_up = unless_stalled(&args.dir, client.options().timeout, backing_up);
-    let BackedUp { stored, files, read_files, read_bytes, problems } =
+    let BackedUp { stored, files, read_files, read_bytes, problems, is_first } =
         console::showing(console::bar(None), |bar| show(bar, &progress), backing_up)
             .await
             .with_context(|| format!("cannot store {} as {}", args.dir.display(), console::shown(&args.key)))?;
@@ -100,6 +100,17 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         size(sent_bytes),
         lock(root),
     ));
+    if args.version.naming(&args.key).series.is_none() {
+        if matches!(root.facts.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked)) {
+            note(format_args!("If other sources are backed up from this path too, give each its own --series."));
+        } else if is_first && !root.facts.has_no_mounts {
+            note(format_args!(
+                "No earlier backup of the series {} or of this path has mounts to compare. If both change each time, \
+                 give --series, or a missing mount goes unnoticed.",
+                console::shown(root.series.as_key())
+            ));
+        }
+    }
     if args.json {
         let mut summary = summary(&stored, &traffic);
         (summary["files"], summary["failed_files"]) = (files.into(), failed_files.into());

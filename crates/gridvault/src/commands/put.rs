@@ -12,8 +12,8 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{Key, Root, SignedTime, Until, Version};
-use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
+use gridvault_api::{Key, Root, Series, SignedTime, Until, Version};
+use gridvault_client::{Client, Error, Naming, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
 use gridvault_os::UncachedFile;
 use indicatif::ProgressBar;
@@ -53,8 +53,8 @@ pub struct Args {
     #[command(flatten)]
     export: ExportArgs,
     #[command(flatten)]
-    version: VersionArgs,
-    /// Print JSON: key, version, address, bytes, new_bytes, sent_bytes, received_bytes, calls (to supernodes); for a disk,
+    pub version: VersionArgs,
+    /// Print JSON: key, series, version, address, bytes, new_bytes, sent_bytes, received_bytes, calls (to supernodes); for a disk,
     /// read_bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
@@ -73,6 +73,11 @@ impl Args {
 /// What the new version builds on, and whether and how it is retained.
 #[derive(clap::Args)]
 pub struct VersionArgs {
+    /// The name that all backups of this source share. `overdue` and the checks for a missing mount or secret go by it
+    /// [default: KEY, with * for each whole date]
+    // Needed for keys that vary in more than a date, and for sources that take turns at one path (journal 3430).
+    #[arg(long, value_name = "NAME")]
+    series: Option<Series>,
     /// Delete the key's older versions in the same step
     // Frees the older versions' space with no `expire`. Off by default: if the source was bad, no good version is left
     // (journal 069 and 232). Turn it on where only the newest version matters. The gain was not measured.
@@ -122,12 +127,19 @@ impl VersionArgs {
         key: &Key,
         work: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
-        if self.healed(key).is_some() { work.await } else { client.reporting(key, work).await }
+        match self.job(key) {
+            Some(job) => client.reporting(&job, work).await,
+            None => work.await,
+        }
     }
 
-    /// The key under which a failure is reported.
-    pub fn job<'a>(&self, key: &'a Key) -> Option<&'a Key> {
-        self.healed(key).is_none().then_some(key)
+    /// The name under which a failure is reported.
+    pub fn job(&self, key: &Key) -> Option<Naming> {
+        self.healed(key).is_none().then(|| self.naming(key))
+    }
+
+    pub fn naming(&self, key: &Key) -> Naming {
+        Naming { key: key.clone(), series: self.series.clone() }
     }
 
     /// Says so if the backup began too long before the grid could date it, and fails if it was to replace others.
@@ -149,8 +161,23 @@ impl VersionArgs {
         if self.healed(key).is_some() || client.secret().is_some() || grid.secret.unsealed {
             return Ok(());
         }
-        let allowed = client.refuse_to_follow_a_sealed_version(key, self.base.as_ref()).await;
+        let allowed = match client.refuse_forgotten_secret(key, self.series.as_ref()).await {
+            Err(unknown @ Error::TimedOut(_)) => {
+                Err(unknown).context("the grid has not said whether it needs a secret (--unsealed does not ask)")
+            }
+            answer => answer.map_err(Into::into),
+        };
         allowed.with_context(|| format!("cannot store {}", shown(key)))
+    }
+
+    /// The key to build on. The keys of a stated series may have nothing in common, so the grid's hints would not do.
+    async fn base(&self, client: &Client, key: &Key) -> Option<Key> {
+        if self.base.is_some() || self.series.is_none() || self.base_version.is_some() {
+            return self.base.clone();
+        }
+        let reads = client.for_optional_reads().await.ok()?;
+        let steps = reads.client.trail_of_series(key, self.series.as_ref()).await.ok()?;
+        steps.newest().map(|step| step.key.clone()).filter(|last| last != key)
     }
 
     pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
@@ -162,6 +189,10 @@ impl VersionArgs {
                 grant.may_retain(key)
             };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
+            if let Some(series) = &self.series {
+                let allowed = grant.may_retain(series.as_key());
+                allowed.with_context(|| format!("cannot store into the series {}", shown(series.as_key())))?;
+            }
         }
         // Old data must not become the newest version: `get` would return it, and `expire` would keep it for today's.
         let mut heal = None;
@@ -183,7 +214,8 @@ impl VersionArgs {
             replace: self.replace,
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
-            base: self.base.clone(),
+            series: self.series.clone(),
+            base: self.base(client, key).await,
             base_version: self.base_version.map(Version),
             ..PutOptions::default()
         })
@@ -206,7 +238,7 @@ fn ask_the_time(client: &Client, key: &Key, started: tokio::time::Instant) -> Ar
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key)).await?;
+    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key).as_ref()).await?;
     args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
 }
 
@@ -392,6 +424,7 @@ pub fn summary(stored: &Stored, traffic: &Traffic) -> serde_json::Value {
     let root = &stored.root;
     json!({
         "key": root.key,
+        "series": root.series,
         "version": root.version,
         "address": root.address.to_string(),
         "bytes": stored.bytes,

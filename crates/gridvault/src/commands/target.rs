@@ -139,17 +139,21 @@ impl DomainArg {
     }
 
     /// The same, but a wrong domain or a secret that cannot be opened is reported as a failure of the `job` with that key.
-    pub async fn connect_to_back_up(&self, grid: &GridArgs, job: Option<&Key>) -> anyhow::Result<Scope> {
+    pub async fn connect_to_back_up(
+        &self,
+        grid: &GridArgs,
+        job: Option<&gridvault_client::Naming>,
+    ) -> anyhow::Result<Scope> {
         let scope = Scope::open(grid, grid.config()?)?;
         // An administrator's token does not tell whose job it is, so that failure shows in the default domain.
-        let own = job.map(|key| (key, scope.client.clone()));
+        let own = job.map(|job| (job, scope.client.clone()));
         let scope = match (self.enter(grid, scope).await, own) {
-            (failure @ Err(_), Some((key, client))) => client.reporting(key, async { failure }).await?,
+            (failure @ Err(_), Some((job, client))) => client.reporting(job, async { failure }).await?,
             (scope, _) => scope?,
         };
         let client = scope.client.with_own_token(scope.config.grant().map(|grant| grant.serial));
         let sealing = match (grid.secret.sealing(&scope.config, grid).await, job) {
-            (failure @ Err(_), Some(key)) => client.reporting(key, async { failure }).await?,
+            (failure @ Err(_), Some(job)) => client.reporting(job, async { failure }).await?,
             (sealing, _) => sealing?,
         };
         Ok(Scope { client: client.with_sealing(sealing), ..scope })

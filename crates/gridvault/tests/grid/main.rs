@@ -50,6 +50,7 @@ mod s3;
 mod sealed;
 mod second_site;
 mod secrets;
+mod series;
 mod siege;
 mod slow_links;
 mod tenants;

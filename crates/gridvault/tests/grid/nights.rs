@@ -90,7 +90,7 @@ fn clients_share_blocks(placement: &str, shared: u64, saved: u64) {
 fn empty_streams_and_streams_of_one_repeated_byte_work() {
     let grid = Grid::up("");
     for (byte, length) in [(0, 0), (7, 1), (0, 300 * MIB + 1), (0xff, 65_536), (b'a', 20 * MIB)] {
-        let stored = grid.command("put same --json").feed(io::repeat(byte).take(length)).json();
+        let stored = grid.command("put same --allow-empty --json").feed(io::repeat(byte).take(length)).json();
         assert_eq!(stored["bytes"], length);
         assert!(grid.run("get same").succeeds().stdout == vec![byte; length as usize]);
         grid.run("verify same").succeeds();

@@ -148,33 +148,31 @@ fn a_domain_that_requires_a_secret_takes_no_plain_byte() {
 }
 
 #[test]
-fn a_secret_is_missed_whatever_form_the_keys_date_has() {
+fn a_token_that_has_sealed_stores_no_plain_text_under_any_key_unless_that_is_meant() {
     let script = r#"
-        gridvault secret create secret; echo 1 >file
-        for nights in 'a/202701 a/202702 a/202703' 'b/2026-12 b/2027-01 b/2027-02' 'c/mon c/tue c/wed' 'g-9 g-10 g-11' \
-            '01/2027-01-31 02/2027-02-01 03/2027-03-01' 'h/12/31/2359 h/01/01/0001 h/01/02/0002'; do
-            read -r first second third <<<$nights
-            gridvault --secret secret put $first file; gridvault put $second file || echo $?
-            gridvault put $second file --unsealed; gridvault put $third file
+        gridvault secret create secret; mkdir in; echo 1 >in/file
+        gridvault token create other --role append --domain default --out other.toml
+        gridvault put db/01 in/file; gridvault --secret secret put db/02 in/file; gridvault rm db/02
+        # A key comes again, is the next of an unknown form, or is like no other.
+        for key in db/01 db/03 db/270105 unrelated; do
+            gridvault put $key in/file || echo $?; gridvault backup $key in || echo $?
         done
-        # A plain neighbour hides nothing, and is left alone if it has a token or a dated series of its own.
-        gridvault token create two --role append --domain default --out two.toml
-        gridvault put 202701/web3 file; gridvault --config two.toml put 202701/web2 file; gridvault put db2/2027-01-01 file
-        for key in 202701/web1 db1/2027-01-01; do gridvault --secret secret put $key file; done
-        gridvault put 202702/web3 file --unsealed; gridvault put 202702/web1 file || echo $?
-        gridvault --config two.toml put 202702/web2 file; gridvault put db2/2027-01-02 file"#;
-    crate::odd_files::assert_prints(script, "77 77 77 77 77 77 77");
+        gridvault put db/03 in/file --unsealed; gridvault put db/03 in/file || echo $?
+        gridvault --config other.toml put db/04 in/file; gridvault ls --versions --json | wc -l"#;
+    crate::odd_files::assert_prints(script, "77 77 77 77 77 77 77 77 77 3");
 }
 
 #[test]
-fn a_plain_backup_does_not_follow_a_sealed_one_unless_that_is_meant() {
+fn a_new_tokens_plain_backup_does_not_follow_a_sealed_one_of_its_series_unless_that_is_meant() {
     let script = r#"
         gridvault secret create secret; mkdir in; echo 1 >in/file
-        for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/2027-01-03_03-17 c/2027-01-04_04-00 c/2027-01-05_01-00'; do
-            read -r first second third <<<$nights
-            gridvault --secret secret put $first in/file
-            gridvault put $second in/file || echo $?; gridvault backup $second in || echo $?
-            gridvault put $second in/file --unsealed; gridvault put $third in/file
+        gridvault token create new --role append --domain default --out new.toml
+        new() { gridvault --config new.toml "$@" $flags; }
+        for nights in 'a a a' 'b/2027-01-03 b/2027-01-04 b/2027-01-05' 'c/red c/green c/blue --series c'; do
+            read -r first second third flags <<<$nights
+            gridvault --secret secret put $first in/file $flags
+            new put $second in/file || echo $?; new backup $second in || echo $?
+            new put $second in/file --unsealed; new put $third in/file
         done
         gridvault ls --versions --json | wc -l"#;
     crate::odd_files::assert_prints(script, "77 77 77 77 77 77 9");

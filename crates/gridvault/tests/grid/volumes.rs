@@ -262,15 +262,16 @@ fn a_backup_of_one_file_system_misses_no_mount_whose_folder_has_gone() {
 fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgotten_secret() {
     let script = r#"
         mkdir -p one/share other; echo 1 | tee one/file >other/file; gridvault secret create secret
+        for name in plain sealing; do gridvault token create $name --role append --out $name.toml; done
         for pair in 'home/jan/DATE home/may/DATE' 'uid/DATE/1001 uid/DATE/1002' 'jan/DATET03:00 may/DATET04:10'; do
             night() { read -r one other <<<${pair//DATE/2027-01-0$1}; }
             mount -t tmpfs none one/share; touch one/share/ledger
             for day in 1 2 3; do
-                night $day; gridvault backup $one one; gridvault --secret secret put db/$one one/file
-                gridvault backup $other other $(test $day != 1 || echo --allow-empty)
-                gridvault put db/$other other/file $(test $day != 1 || echo --unsealed)
+                night $day; gridvault backup $one one; gridvault --config sealing.toml --secret secret put db/$one one/file
+                gridvault backup $other other; gridvault --config plain.toml put db/$other other/file
             done
-            night 4; umount one/share; gridvault backup $one one || echo $?; gridvault put db/$one one/file || echo $?
+            night 4; umount one/share; gridvault backup $one one || echo $?
+            gridvault --config plain.toml put db/$one one/file || echo $?
         done"#;
     assert_prints(script, "1 77 1 77 1 77");
 }
@@ -295,8 +296,8 @@ fn a_new_token_misses_the_old_ones_mount_and_secret_under_keys_with_a_time_of_da
         mkdir -p srv/data; echo 1 >srv/motd; mount -t tmpfs none srv/data; touch srv/data/db
         gridvault --config old.toml backup srv/2027-01-03_031702 srv; umount srv/data
         gridvault --config new.toml backup srv/2027-01-04_031804 srv || echo $?
-        gridvault --config old.toml --secret secret put db/1799760600 srv/motd
-        gridvault --config new.toml put db/1799847000 srv/motd || echo $?"#;
+        gridvault --config old.toml --secret secret put db/1799760600 srv/motd --series db
+        gridvault --config new.toml put db/1799847000 srv/motd --series db || echo $?"#;
     assert_prints(script, "1 77");
 }
 
@@ -362,17 +363,15 @@ fn a_mount_that_is_younger_than_last_months_backup_of_that_day_is_missed() {
 }
 
 #[test]
-#[ignore = "known issue: under keys with an unknown form of date, they do"]
 fn sources_that_are_mounted_at_one_path_in_turn_do_not_inherit_each_others_mounts() {
     let script = r#"
         volume() { mkdir -p $1; mount -t tmpfs none $1; touch $1/file; }
-        for month in 202701 202702 202703; do
-            volume snapshot; volume snapshot/data; gridvault backup ct/101/$month snapshot; umount -R snapshot
-            # Nothing tells the first from a night on which the mount has failed.
-            [ $month = 202701 ] && flag=--allow-empty || flag=
-            volume snapshot; gridvault backup ct/102/$month snapshot $flag; echo $?; umount snapshot
-        done"#;
-    assert_prints(script, "0 0 0");
+        night() { gridvault backup ct/$1/$month snapshot --series ct/$1 && echo 0 || echo $?; umount -R snapshot; }
+        for month in 202701 202702; do volume snapshot; volume snapshot/data; night 101; volume snapshot; night 102; done
+        month=202703; volume snapshot; night 102; volume snapshot; night 101
+        # Nothing else tells a new source from a night on which the mount has failed.
+        volume snapshot; gridvault backup ct/103 snapshot 2>said || echo $?; grep -o -e --series said"#;
+    assert_prints(script, "0 0 0 0 0 1 1 --series");
 }
 
 #[test]
@@ -381,7 +380,7 @@ fn a_backup_that_cannot_check_its_mounts_replaces_nothing_until_that_is_accepted
         mkdir -p srv/data; touch srv/motd; gridvault secret create old; gridvault secret create new
         mount -t tmpfs none srv/data; echo kept >srv/data/db
         gridvault backup plain srv; gridvault backup sealed srv --secret old; umount srv/data
-        gridvault backup bare srv --secret old; gridvault backup bare srv --secret new --replace
+        for secret in old new; do gridvault backup bare srv --series bare --secret $secret --replace; done
         for key in plain plain sealed sealed; do gridvault backup $key srv --secret new --replace || echo $?; done
         gridvault expire sealed --keep-last 1 >&2
         gridvault restore plain - data/db --version 1; gridvault restore sealed - data/db --version 1 --secret old
@@ -395,11 +394,12 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
     let grid = crate::harness::Grid::up("--nodes 18");
     let script = r#"
         each() { for n in {1..12}; do "$@" $n & jobs+=($!); done; for job in "${jobs[@]}"; do wait $job; done; jobs=(); }
+        as_sealer() { gridvault --config sealer.toml "$@"; }
         disk() { gridvault put disk$1/x "${@:2}" --export-with qemu disk$1; }
         prepare() {
             mkdir -p srv$1/data dir$1; touch srv$1/motd; mount -t tmpfs none srv$1/data; echo $1 >srv$1/data/db
             gridvault backup srv$1/x srv$1; umount srv$1/data
-            gridvault secret create secret$1; gridvault put db$1/2027-01-03 --secret secret$1 -- echo $1
+            gridvault secret create secret$1; as_sealer put db$1/2027-01-03 --secret secret$1 -- echo $1
             head -c 6M /dev/urandom | split -b 40000 - dir$1/s; gridvault backup dir$1/x dir$1 --replace; rm dir$1/s?a
             head -c 8M /dev/urandom >raw$1; qemu-img convert -O qcow2 raw$1 disk$1; disk $1
             seq -f 'write -P 7 %.0f 512' 0 61440 8000000 | qemu-io -t unsafe disk$1 >/dev/null; disk $1
@@ -407,11 +407,13 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
         # Only a key whose own supernode is down may have to wait.
         is_down() { ! gridvault put $1 --timeout 5s -- echo probe; }
         night() {
-            { ! gridvault put db$1/2027-01-04 --timeout 30s -- echo $1 || echo "db$1 has dropped its secret"; } &
+            { ! as_sealer put db$1/2027-01-04 --timeout 30s -- echo $1 || echo "db$1 has dropped its secret"; } &
+            { ! gridvault put db$1/2027-01-05 --timeout 30s -- echo $1 || echo "db$1's new token has dropped it"; } &
             { ! gridvault backup srv$1/x srv$1 --replace --timeout 30s || echo "srv$1 has hidden its mount"; } &
             { gridvault backup dir$1/x dir$1 --replace --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
             disk $1 --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait
         }"#;
+    grid.token("sealer", "--role append --domain default");
     let Some(prepared) = grid.shell_with_mounts(&format!("{script}; each prepare")) else { return };
     prepared.succeeds();
     grid.settle();

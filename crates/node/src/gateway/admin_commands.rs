@@ -40,6 +40,7 @@ use super::{
     leaderless::Asker,
     list::list_page,
     router::{Router, supernode_of},
+    trails::Trails,
 };
 use crate::leader::clock::{median_of_those_up_ms, median_time_ms, own_if_near, peers_of};
 
@@ -69,6 +70,8 @@ impl AdminCommands<'_> {
             AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
             AdminCommand::ListUsage => Ok(AdminReply::Usage(self.usage_of(self.grant.readable()).await)),
             AdminCommand::ReportJob(report) => return self.report_job(report).await,
+            AdminCommand::ReadTrail(trail) => return self.trails().read(&trail).await.map(AdminReply::Steps),
+            AdminCommand::HasSealed => return self.trails().has_sealed().await.map(AdminReply::HasSealed),
             AdminCommand::ListJobs => self.last_night().await.map(AdminReply::Jobs),
             AdminCommand::Expect { name, serial, every, was_set_ms } => {
                 self.expect(name, serial, every, was_set_ms).await
@@ -116,6 +119,10 @@ impl AdminCommands<'_> {
         // Afterwards, so that a token whose secret is handed out was listed before its maker's revocation returned.
         self.router.retries().run(|| self.confirm_caller()).await?;
         Ok(reply)
+    }
+
+    fn trails(&self) -> Trails<'_> {
+        Trails { router: self.router, by: self.grant }
     }
 
     /// Succeeds once nine of the peers that keep the tokens admit the caller. A revocation returns only when fewer would.

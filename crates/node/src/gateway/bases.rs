@@ -7,14 +7,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::{join, join_all, join4};
-use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Serial, Shelf, Stems};
+use futures::future::{join_all, join4};
+use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
 use gridvault_block::Address;
 use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{list::list_page, router::Router};
+use super::router::Router;
 
 /// How long a root's reply waits for its hints: about one failover. A leader that is only busy still adds the hint.
 const ADD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,8 +27,8 @@ const MAX_UNFINISHED: u32 = 16;
 /// stem, and every commit in the grid would then go through one leader. Any of those keys serves as a base.
 #[derive(Default)]
 pub struct HintLimiter {
-    /// When each stem's hints so far will have been earned, those of all tokens or of one.
-    earned_at: Mutex<BTreeMap<(Address, Option<Serial>), Instant>>,
+    /// When each stem's hints so far will have been earned.
+    earned_at: Mutex<BTreeMap<Address, Instant>>,
 }
 
 impl HintLimiter {
@@ -36,12 +36,12 @@ impl HintLimiter {
     const BURST: u32 = 32;
     const MAX_STEMS: usize = 4096;
 
-    fn allows(&self, stem: Address, token: Option<Serial>) -> bool {
+    fn allows(&self, stem: Address) -> bool {
         let (mut stems, now) = (self.earned_at.lock(), Instant::now());
         if stems.len() >= Self::MAX_STEMS {
             stems.clear();
         }
-        let earned_at = stems.entry((stem, token)).or_insert(now);
+        let earned_at = stems.entry(stem).or_insert(now);
         let is_allowed = *earned_at < now + Self::BURST * Self::ONE_EVERY;
         if is_allowed {
             *earned_at = now.max(*earned_at) + Self::ONE_EVERY;
@@ -50,32 +50,22 @@ impl HintLimiter {
     }
 }
 
-fn stem_for_unfinished(series: Option<Address>, timeless: &[Address]) -> Option<Address> {
-    series.or(timeless.first().copied()).map(|stem| Address(stem.0.map(|byte| !byte)))
-}
-
 /// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
 pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, root: &Root, is_large: bool) {
-    // However small these are, the next backup must find them: to miss a mount, or a secret.
-    let is_sealed = root.facts.seal.is_some();
-    if !(is_large || is_sealed || root.facts.kind == Kind::Directory) {
+    // A directory of any size spares its successor the reading of unchanged files.
+    if !(is_large || root.facts.kind == Kind::Directory) {
         return;
     }
-    let Stems { timeless, numberless, series, sealed_kin } = Stems::of(root.domain, &root.key);
+    let Stems { timeless, numberless, unfinished } = Stems::of(root.domain, &root.key);
     let add = async |stem| {
         let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
         drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
     };
-    let mut stems = if !is_large && series.is_none() {
-        Vec::new()
-    } else if root.is_unfinished() {
-        Vec::from_iter(stem_for_unfinished(series, &timeless))
+    let stems = if root.is_unfinished() {
+        Vec::from_iter(unfinished)
     } else {
-        timeless.into_iter().chain(numberless.into_iter().filter(|stem| limiter.allows(*stem, None))).collect()
+        timeless.into_iter().chain(numberless.into_iter().filter(|stem| is_large && limiter.allows(*stem))).collect()
     };
-    // A token with a prefix can use no other's hint.
-    stems
-        .extend(sealed_kin.filter(|stem| is_sealed && !root.is_unfinished() && limiter.allows(*stem, Some(by.serial))));
     join_all(stems.into_iter().map(add)).await;
 }
 
@@ -83,9 +73,9 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
 pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>> {
     // An administrator sees every domain, but can build only on blocks of the one that it writes to.
     let by = Arc::new(grant.clone().within(grant.domain)?);
-    let Stems { timeless, numberless, series, sealed_kin } = Stems::of(by.domain, key);
-    let search = Search { router, by, key, series, deadline: Instant::now() + FIND_TIMEOUT };
-    let earlier = timeout_at(search.deadline, search.unfinished_under(stem_for_unfinished(series, &timeless)));
+    let Stems { timeless, numberless, unfinished } = Stems::of(by.domain, key);
+    let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
+    let earlier = timeout_at(search.deadline, search.unfinished_under(unfinished));
     let unfinished = timeout_at(search.deadline, search.unfinished(key));
     let (own, mut bases, unfinished, earlier) =
         join4(search.newest(key), search.under_each(timeless), unfinished, earlier).await;
@@ -95,14 +85,10 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
     }
     let earlier = earlier.ok().flatten().filter(|it| bases.iter().all(|base| base.time_ms <= it.time_ms));
     // The stems without a number may well lead to another host's backup, so they are the last resort.
-    let numberless = if bases.is_empty() { numberless } else { Vec::new() };
-    // The first key of a series must learn of sealed kin, since its writer may have forgotten the secret.
-    let sealed_kin = sealed_kin.filter(|_| !bases.iter().any(|base| base.key.differs_only_in_moment(key)));
-    let (others, mut sealed) = join(search.under_each(numberless), search.under_each(Vec::from_iter(sealed_kin))).await;
-    bases.extend(others);
-    bases.truncate(MAX_BASES - sealed.len());
-    sealed.retain(|root| !bases.contains(root));
-    bases.extend(sealed);
+    if bases.is_empty() {
+        bases = search.under_each(numberless).await;
+    }
+    bases.truncate(MAX_BASES);
     Ok(unfinished.ok().flatten().or(earlier).into_iter().chain(bases).collect())
 }
 
@@ -110,7 +96,6 @@ struct Search<'a> {
     router: &'a Router,
     by: Arc<Grant>,
     key: &'a Key,
-    series: Option<Address>,
     deadline: Instant,
 }
 
@@ -134,30 +119,13 @@ impl Search<'_> {
 
     /// The newest version of the first key under the stem that has one, apart from the key that is being written.
     async fn under(&self, stem: Address) -> Option<Root> {
-        let keys = self.other_keys_under(stem).await;
-        for key in &keys {
+        for key in &self.other_keys_under(stem).await {
             // An older key must not pass for the last because that one cannot be looked up.
             if let Some(root) = self.newest(key).await.ok()? {
                 return Some(root);
             }
         }
-        if keys.len() > 1 && Some(stem) == self.series { self.last_of_series().await } else { None }
-    }
-
-    /// For when the nights that the hints name have all been deleted. It asks every supernode.
-    async fn last_of_series(&self) -> Option<Root> {
-        let prefix = self.key.before_moment()?.into();
-        let mut request = ListRequest { prefix, partial: true, is_patient: true, ..Default::default() };
-        let mut last = None;
-        loop {
-            let page = list_page(self.router, &self.by, &request).await.ok()?;
-            let has_more = page.roots.last().filter(|_| page.more).map(|root| request.resume_after(root)).is_some();
-            let series = page.roots.into_iter().filter(|root| root.key.differs_only_in_moment(self.key));
-            last = series.chain(last).max_by_key(|root| root.time_ms);
-            if !has_more {
-                return last;
-            }
-        }
+        None
     }
 
     async fn other_keys_under(&self, stem: Address) -> Vec<Key> {

@@ -47,7 +47,10 @@ impl Gateway {
         }
 
         let timing = self.meter.begin(|served| &mut served.roots);
-        let checked = self.write_and_check(blocks, &stored, &mut request, is_awaited).await;
+        let retained = request.retain.clone().map(|retention| (request.key.clone(), retention));
+        let noting = async { self.trails().note(retained.as_ref()?).await.err() };
+        let (checked, unnoted) = join(self.write_and_check(blocks, &stored, &mut request, is_awaited), noting).await;
+        let checked = checked.and(unnoted.map_or(Ok(()), Err));
         let checked = if checked.is_ok() { self.check_room_for(&map, &request).await } else { checked };
         // The receipts of carried blocks are this gateway's own. If only those have expired, another attempt gets new ones.
         let oldest = stored.iter().map(|receipt| receipt.epoch).fold(request.epoch, Ord::min);

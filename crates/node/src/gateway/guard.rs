@@ -228,10 +228,14 @@ impl AdminApi for Guard {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        if matches!(command, AdminCommand::ListDomains | AdminCommand::ListJobs) {
+        if matches!(
+            command,
+            AdminCommand::ListDomains | AdminCommand::ListJobs | AdminCommand::ReadTrail(_) | AdminCommand::HasSealed
+        ) {
             self.reader()?;
         } else if let AdminCommand::ReportJob(report) = &command {
             self.grant()?.may_retain(&report.key)?;
+            report.series.iter().try_for_each(|series| self.grant()?.may_retain(series.as_key()))?;
         } else if command == AdminCommand::ListUsage {
             // The figures cover the keys of every prefix.
             self.reader()?.may_name("")?;

@@ -19,12 +19,13 @@ use crate::leader::clock::{median_time_ms, peers_of};
 const SUPERNODES_AT_ONCE: usize = 64;
 
 impl AdminCommands<'_> {
-    pub async fn report_job(&self, JobReport { key, time, elapsed_ms, failure }: JobReport) -> Result<AdminReply> {
+    pub async fn report_job(&self, report: JobReport) -> Result<AdminReply> {
+        let JobReport { key, series, time, elapsed_ms, failure } = report;
         time.check(&self.router.map.receipt_key(&*self.router.map.current()?), self.grant.serial, &key)?;
         if failure.as_ref().is_some_and(|text| text.len() > JobReport::MAX_FAILURE_BYTES) {
             return Err(Error::Invalid(format!("a failure is told in {} bytes at most", JobReport::MAX_FAILURE_BYTES)));
         }
-        let name = key.job_name();
+        let name = series.map_or_else(|| key.job_name(), |series| series.to_string());
         let name = self.router.map.current()?.domains.of(self.grant.domain).joint_job_name(&name).unwrap_or(name);
         let id = JobId { name: name.into(), domain: self.grant.domain, token: self.grant.serial };
         let run = Run { heard_ms: time.time_ms, failure, began_ms: time.time_ms.saturating_sub(elapsed_ms) };

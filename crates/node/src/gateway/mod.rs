@@ -30,6 +30,7 @@ mod sightings;
 mod status_poll;
 mod successors;
 mod tickets;
+mod trails;
 mod walk;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -235,6 +236,10 @@ impl Gateway {
 
     fn lookout(&self) -> Lookout<'_> {
         Lookout { host: &self.host, router: &self.router, grant: &self.grant, sightings: &self.sightings }
+    }
+
+    pub(crate) fn trails(&self) -> trails::Trails<'_> {
+        trails::Trails { router: &self.router, by: &self.grant }
     }
 
     pub(crate) fn admin_commands(&self) -> AdminCommands<'_> {

@@ -21,7 +21,7 @@ use gridvault_protocol::{
     detector::timeouts::LATE,
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
-    state::{Recount, State},
+    state::{Recount, State, TrailChange},
 };
 use gridvault_wire::{
     Fault,
@@ -143,6 +143,8 @@ impl Chain {
         let map = self.map.current()?;
         first.records.extend(map.abandonments.first_records(&self.supernode, map.collection.epoch));
         first.records.extend((!state.roots.jobs.are_recalled).then_some(Record::RecallJobs));
+        let has_nothing_to_carry_over = !state.trails.are_carried_over && state.roots.keeping().next().is_none();
+        first.records.extend(has_nothing_to_carry_over.then_some(Record::Trail(TrailChange::CarriedOver)));
         let recount = |part| {
             let index = state.index.clone();
             self.host.compute(move || index.recount(part))

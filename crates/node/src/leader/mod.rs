@@ -145,6 +145,7 @@ impl Leader {
         leader.tasks.spawn(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
         leader.tasks.spawn(node.clone().keep_retention(leader.clone()));
+        leader.tasks.spawn(node.clone().keep_trails(leader.clone()));
         leader
     }
 
@@ -181,6 +182,7 @@ impl Leader {
         };
         let acknowledged = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.position).unwrap_or_default();
         let name_changes = snapshot.as_ref().map_or(0, |it| it.state.roots.name_changes());
+        let owes_steps = snapshot.as_ref().is_some_and(|it| it.state.trails.are_behind());
         let (contents, survey) =
             (snapshot.map(|snapshot| self.contents_of(&snapshot.state)), self.reconciler.last_survey());
         ChainReport {
@@ -190,6 +192,7 @@ impl Leader {
             acknowledged,
             name_changes,
             retained: *self.retained.lock(),
+            owes_steps,
             awaited: self.chain.peers.awaited(SILENT),
             contents,
             survey,

@@ -14,29 +14,47 @@ use serde::{Deserialize, Serialize};
 
 use super::requests::weight;
 
-/// A token keeps this many keys under a stem. The second is for when the newest backup has been deleted.
-const KEYS_PER_STEM: usize = 2;
 /// A search reads this many hints of other tokens at most, since thousands of tokens may share a stem.
 const MAX_SEARCHED: usize = 32;
-/// Hints are dropped at this age, which is over that of a quarterly backup.
-const LIFETIME_MS: u64 = 100 * 86_400_000;
+
+/// What a table of [`Hints`] holds under a stem: a key, or the step of a [trail](super::Trails).
+pub trait Noted: Clone + Send + Sync + 'static {
+    /// A token keeps this many keys under a stem.
+    const KEYS_PER_STEM: usize;
+    /// Hints are dropped at this age.
+    const LIFETIME_MS: u64;
+
+    fn key(&self) -> &Key;
+}
+
+impl Noted for Key {
+    /// The second is for when the newest backup has been deleted.
+    const KEYS_PER_STEM: usize = 2;
+    /// It is over that of a quarterly backup.
+    const LIFETIME_MS: u64 = 100 * 86_400_000;
+
+    fn key(&self) -> &Key {
+        self
+    }
+}
 
 /// Says that `token` wrote a version of `key` at `time_ms`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hint {
+pub struct Hint<N = Key> {
     pub stem: Address,
     pub token: Serial,
     pub time_ms: u64,
-    pub key: Key,
+    pub key: N,
 }
 
 type Id = (Address, Serial, u64);
 
 /// A checkpoint stores the hints a page at a time, so the tables are not serialized here.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Hints {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Hints<N: Noted = Key> {
     #[serde(skip)]
-    keys: OrdMap<Id, Key>,
+    keys: OrdMap<Id, N>,
     #[serde(skip)]
     by_age: OrdSet<(Serial, u64, Address)>,
     #[serde(skip)]
@@ -45,6 +63,12 @@ pub struct Hints {
     bytes: u64,
     /// The time of the hint that was added last. A replay has no clock, so this stands for the present.
     latest_ms: u64,
+}
+
+impl<N: Noted> Default for Hints<N> {
+    fn default() -> Self {
+        Self { keys: OrdMap::new(), by_age: OrdSet::new(), token_bytes: OrdMap::new(), bytes: 0, latest_ms: 0 }
+    }
 }
 
 impl Hints {
@@ -56,18 +80,38 @@ impl Hints {
     /// The keys under a stem that the caller may read: its own, the newest first, and then one of another token, which
     /// serves a token that has just replaced that one.
     pub fn find(&self, by: &Grant, stem: Address) -> Vec<Key> {
-        let is_readable = |(_, key): &(&Id, &Key)| is_under(key.as_str(), &by.prefix);
-        let own = self.keys.range(ids(stem, by.serial..=by.serial)).rev().filter(is_readable);
-        let others = self.keys.range(ids(stem, Serial(0)..=Serial(u32::MAX))).rev().take(MAX_SEARCHED);
-        let others = others.filter(|((_, token, _), _)| *token != by.serial).filter(is_readable);
-        own.chain(others.max_by_key(|((.., time_ms), _)| time_ms)).map(|(_, key)| key.clone()).collect()
+        let own = self.under(by, stem, by.serial..=by.serial);
+        let newest_other = self.of_others(by, stem, MAX_SEARCHED).max_by_key(|(time_ms, _)| *time_ms);
+        own.chain(newest_other).map(|(_, key)| key.clone()).collect()
+    }
+}
+
+impl<N: Noted> Hints<N> {
+    /// What these tokens have under a stem and the caller may read, with its times. Each token's newest comes first.
+    pub(super) fn under(
+        &self,
+        by: &Grant,
+        stem: Address,
+        tokens: RangeInclusive<Serial>,
+    ) -> impl Iterator<Item = (u64, &N)> {
+        self.keys.range(ids(stem, tokens)).rev().filter_map(|it| readable(by, it))
+    }
+
+    /// Like [`Self::under`], for the other tokens. It looks at so many hints at `most`, those of the latest tokens.
+    pub(super) fn of_others(&self, by: &Grant, stem: Address, most: usize) -> impl Iterator<Item = (u64, &N)> {
+        let all = self.keys.range(ids(stem, Serial(0)..=Serial(u32::MAX))).rev().take(most);
+        all.filter(|((_, token, _), _)| *token != by.serial).filter_map(|it| readable(by, it))
     }
 
     /// Whether adding the hint would change anything. A leader logs no other, so retries do not make its log grow.
-    pub fn is_news(&self, hint: &Hint, quota_bytes: u64) -> bool {
+    pub fn is_news(&self, hint: &Hint<N>, quota_bytes: u64) -> bool {
         let (id, mut next) = ((hint.stem, hint.token, hint.time_ms), self.clone());
         next.add(hint.clone(), quota_bytes);
         !self.keys.contains_key(&id) && next.keys.contains_key(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Hint<N>> {
+        self.keys.iter().map(|(&(stem, token, time_ms), key)| Hint { stem, token, time_ms, key: key.clone() })
     }
 
     /// Roughly the memory that the hints take.
@@ -76,13 +120,14 @@ impl Hints {
     }
 
     /// Adds a hint, and drops the token's oldest ones that no longer fit under the stem or into its quota.
-    pub(super) fn add(&mut self, hint: Hint, quota_bytes: u64) {
+    pub(super) fn add(&mut self, hint: Hint<N>, quota_bytes: u64) {
         let Hint { stem, token, time_ms, .. } = hint;
         self.latest_ms = time_ms;
         self.insert(hint);
         let (mut kept, under_stem) = (Vec::new(), self.keys.clone());
         for (id, key) in under_stem.range(ids(stem, token..=token)).rev() {
-            if kept.len() < KEYS_PER_STEM && !kept.contains(&key) { kept.push(key) } else { self.remove(*id) }
+            let key = key.key();
+            if kept.len() < N::KEYS_PER_STEM && !kept.contains(&key) { kept.push(key) } else { self.remove(*id) }
         }
         while self.token_bytes.get(&token).is_some_and(|bytes| *bytes > quota_bytes)
             && let Some(&(_, time_ms, stem)) = self.by_age.get_next(&(token, 0, Address([0; 32])))
@@ -91,36 +136,40 @@ impl Hints {
         }
     }
 
-    pub(super) fn insert(&mut self, Hint { stem, token, time_ms, key }: Hint) {
+    pub(super) fn insert(&mut self, Hint { stem, token, time_ms, key }: Hint<N>) {
         self.remove((stem, token, time_ms));
-        *self.token_bytes.entry(token).or_default() += weight(&key, 0);
-        self.bytes += weight(&key, 0);
+        *self.token_bytes.entry(token).or_default() += weight(key.key(), 0);
+        self.bytes += weight(key.key(), 0);
         self.by_age.insert((token, time_ms, stem));
         self.keys.insert((stem, token, time_ms), key);
     }
 
-    fn remove(&mut self, id @ (stem, token, time_ms): Id) {
+    pub(super) fn remove(&mut self, id @ (stem, token, time_ms): Id) {
         let Some(key) = self.keys.remove(&id) else { return };
         self.by_age.remove(&(token, time_ms, stem));
-        self.bytes -= weight(&key, 0);
-        self.token_bytes.extend(self.token_bytes.get(&token).map(|bytes| (token, bytes - weight(&key, 0))));
+        self.bytes -= weight(key.key(), 0);
+        self.token_bytes.extend(self.token_bytes.get(&token).map(|bytes| (token, bytes - weight(key.key(), 0))));
         if self.token_bytes.get(&token) == Some(&0) {
             self.token_bytes.remove(&token);
         }
     }
 
     /// Empties the tables, and yields all that [`Self::insert`] needs to fill them again.
-    pub fn take(&mut self) -> impl Iterator<Item = Hint> + Send + use<> {
+    pub fn take(&mut self) -> impl Iterator<Item = Hint<N>> + Send + use<N> {
         let taken = std::mem::replace(self, Self { latest_ms: self.latest_ms, ..Self::default() });
         taken.keys.into_iter().map(|((stem, token, time_ms), key)| Hint { stem, token, time_ms, key })
     }
 
     /// Drops the hints whose stems do not pass `keep`, and those that have expired.
     pub(super) fn retain(&mut self, keep: impl Fn(&Address) -> bool) {
-        let oldest_ms = self.latest_ms.saturating_sub(LIFETIME_MS);
+        let oldest_ms = self.latest_ms.saturating_sub(N::LIFETIME_MS);
         let dropped = self.keys.keys().filter(|(stem, _, time_ms)| !keep(stem) || *time_ms < oldest_ms);
         dropped.copied().collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
     }
+}
+
+fn readable<'a, N: Noted>(by: &Grant, (id, noted): (&Id, &'a N)) -> Option<(u64, &'a N)> {
+    is_under(noted.key().as_str(), &by.prefix).then_some((id.2, noted))
 }
 
 fn ids(stem: Address, tokens: RangeInclusive<Serial>) -> RangeInclusive<Id> {
@@ -202,7 +251,7 @@ mod tests {
 
     #[test]
     fn old_hints_expire_and_leave_nothing_behind() {
-        let new = hint(2, LIFETIME_MS + 1, "new");
+        let new = hint(2, Key::LIFETIME_MS + 1, "new");
         let mut hints = hints_of(&[hint(1, 0, "old"), new.clone()]);
         hints.retain(|_| true);
         assert_eq!(hints, hints_of(&[new]));

@@ -23,6 +23,7 @@ mod table;
 #[cfg(test)]
 pub(crate) mod tests;
 mod tokens;
+mod trails;
 
 use std::collections::BTreeMap;
 
@@ -46,6 +47,7 @@ pub use self::{
     sums::{Container, Recount},
     table::Segments,
     tokens::{ADMIN_ADDRESS, Tokens},
+    trails::{Owed, TrailChange, Trails},
 };
 use crate::{
     manifest::{ContainerId, Location, Manifest, Record, RootContext, Shape, Stamp, rewritten},
@@ -66,6 +68,9 @@ pub struct State {
     /// Empty except in the supernode whose prefix contains [`ADMIN_ADDRESS`].
     pub tokens: Tokens,
     pub collection: Collection,
+    /// They are stored only as rows.
+    #[serde(skip)]
+    pub trails: Trails,
 }
 
 /// The result of applying one record.
@@ -167,6 +172,7 @@ impl State {
                 audit_events.iter().for_each(|audit_event| self.roots.audit_events.add(audit_event.clone()))
             }
             Record::Hint { hint, quota_bytes } => self.roots.hints.add(*hint.clone(), *quota_bytes),
+            Record::Trail(change) => self.trails.apply(change.clone()),
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Unacknowledged(copies) => self.index.set_damage(copies, Some(Damage::Unacknowledged)),
             Record::PresumedLost { copies, possible_holders } => self.index.presume_lost(copies, possible_holders),
@@ -185,6 +191,7 @@ impl State {
             Record::Advance { epoch, kill } => {
                 if self.collection.advance(*epoch, *kill, &mut self.index) {
                     self.roots.advance(*epoch);
+                    self.trails.expire();
                 }
             }
         }
@@ -242,6 +249,7 @@ impl State {
             (self.prefix, self.born) = (prefix, self.position.term);
             self.index.narrow(prefix, recount.unwrap_or_else(|| self.index.recount(prefix)));
             self.roots.narrow(prefix);
+            self.trails.narrow(prefix);
             if !prefix.contains(&ADMIN_ADDRESS) {
                 self.tokens = Tokens::default();
             }
@@ -315,7 +323,7 @@ impl State {
             compressed_bytes: self.index.compressed_bytes(),
             parity_four_bytes: self.index.parity_four_bytes(),
             index_bytes: self.index.bytes(),
-            root_bytes: self.roots.sizes.total_bytes().saturating_add(self.roots.hints.bytes()),
+            root_bytes: self.roots.sizes.total_bytes().saturating_add(self.roots.hints.bytes() + self.trails.bytes()),
             largest_key_bytes: self.roots.sizes.largest_bytes(),
             logical_bytes: self.roots.logical_bytes(),
             condemned_bytes: self.index.condemned_bytes(),

@@ -7,7 +7,7 @@ use gridvault_api::{Expectation, Serial};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Container, Damage, JobPart, State, roots::RootRow};
+use super::{Container, Damage, JobPart, State, roots::RootRow, trails::TrailRow};
 use crate::manifest::{ContainerId, PossibleHolders};
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub enum StateRow {
     Job(Arc<JobPart>),
     Expectation(Serial, Expectation),
     JobsAreRecalled,
+    Trail(TrailRow),
 }
 
 impl State {
@@ -32,6 +33,7 @@ impl State {
             .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
             .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
             .chain(jobs.into_parts().map(StateRow::Job))
+            .chain(std::mem::take(&mut self.trails).into_rows().map(StateRow::Trail))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
             .chain(presumed_lost.map(|(address, possible_holders)| StateRow::PresumedLost(address, possible_holders)))
@@ -40,6 +42,7 @@ impl State {
     pub fn restore(&mut self, row: StateRow) {
         match row {
             StateRow::Root(row) => self.roots.restore(*row),
+            StateRow::Trail(row) => self.trails.restore(row),
             StateRow::JobsAreRecalled => self.roots.jobs.are_recalled = true,
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),

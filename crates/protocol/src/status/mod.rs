@@ -56,7 +56,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && surveys().flatten().all(|survey| !survey.rewriting && survey.unconverted_bytes == 0)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
-        && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty())
+        && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty() && !chain.owes_steps)
         && !has_failed_reads
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;

@@ -18,10 +18,7 @@ pub fn run(input: &[u8]) {
     let (one, other) = text.split_once('|').unwrap_or((&text, &text));
     let (Ok(one), Ok(other)) = (one.parse::<Key>(), other.parse::<Key>()) else { return };
     assert_eq!(one.differs_only_in_time(&other), other.differs_only_in_time(&one));
-    if one.differs_only_in_date(&other) {
-        assert_eq!(one.job_name(), other.job_name());
-    }
-    if one.differs_only_in_date(&other) || one.differs_only_in_moment(&other) {
+    if one.differs_only_in_moment(&other) {
         assert_eq!(one.before_moment(), other.before_moment());
     }
 }

@@ -78,6 +78,14 @@ impl SimGrid {
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
     }
 
+    pub fn begin_sealed_back_up(&self, by: &Grant, name: &str) -> JoinHandle<Result<(), gridvault_client::Error>> {
+        let (by, key, content) = (by.clone(), key(name), self.data(100));
+        self.begin(name, |user| async move {
+            let (user, source) = (user.with_token(user.grid.token(&by)).sealing(true), [Ok(content.clone())]);
+            user.put(&key, &content, futures::stream::iter(source), Default::default()).await.map(drop)
+        })
+    }
+
     /// Backs up `content` as `by`. With a `stop`, the stream does not end there, and the backup is given up.
     pub fn put_until(
         &self,

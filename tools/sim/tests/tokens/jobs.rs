@@ -23,7 +23,7 @@ fn report(grid: &SimGrid, by: &Grant, key: &str, failure: Option<String>) -> Res
     let key: Key = key.parse().unwrap();
     grid.call_as(&spares(grid)[0], by.clone(), async |gateway| {
         let time = gateway.time(key.clone()).await?.signed;
-        gateway.execute(AdminCommand::ReportJob(JobReport { key, time, elapsed_ms: 0, failure })).await
+        gateway.execute(AdminCommand::ReportJob(JobReport { key, series: None, time, elapsed_ms: 0, failure })).await
     })
 }
 

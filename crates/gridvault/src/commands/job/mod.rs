@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Parser;
-use gridvault_api::Key;
+use gridvault_client::Naming;
 use gridvault_tls::read_small;
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -46,7 +46,7 @@ struct Job {
 struct Backup {
     line: Vec<OsString>,
     grid: GridArgs,
-    key: Key,
+    naming: Naming,
     domain: DomainArg,
 }
 
@@ -58,38 +58,56 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     // TOML keeps a carriage return in a string of several lines, and to bash that is a letter.
     let text = text.replace("\r\n", "\n");
     let parsed = if is_garbled { Err(anyhow!("it is not saved as UTF-8")) } else { Job::parse(&text, &args.file) };
-    let (job, Backup { line, grid, key, domain }) = match parsed.with_context(unusable) {
+    let (job, Backup { line, grid, naming, domain }) = match parsed.with_context(unusable) {
         Ok(parsed) => parsed,
         Err(mistake) => return report_mistake(grid, &text, mistake).await,
     };
     let claim = claim::claim(file, &args.file).with_context(unusable)?;
-    let scope = domain.connect_to_back_up(&grid, Some(&key)).await?;
+    let scope = domain.connect_to_back_up(&grid, Some(&naming)).await?;
     sleep(job.random_delay.map_or(Duration::ZERO, |longest| longest.duration().mul_f64(rand::random()))).await;
     let inputs = inputs::text(&scope.config, scope.client.secret().map(|secret| &**secret))?;
-    scope.client.reporting(&key, job.run(&line, inputs, &claim)).await
+    scope.client.reporting(&naming, job.run(&line, inputs, &claim)).await
 }
 
 /// Fails with `mistake`, and tells the grid of it if the file names a key all the same.
 async fn report_mistake(grid: &GridArgs, text: &str, mistake: anyhow::Error) -> anyhow::Result<()> {
     let (table, _) = toml::de::DeTable::parse_recoverable(text);
-    let key = || {
-        let key = table.get_ref().get("run")?.get_ref().get(1)?.get_ref().as_str()?;
-        fill_in(key).ok()?.parse::<Key>().ok().filter(|_| !key.contains(char::REPLACEMENT_CHARACTER))
+    let naming = || {
+        let run = table.get_ref().get("run")?.get_ref().as_array()?;
+        let words = Vec::from_iter(run.iter().map(|word| word.get_ref().as_str().unwrap_or_default().to_owned()));
+        let name = |name: &str| fill_in(name).ok().filter(|name| !name.contains(char::REPLACEMENT_CHARACTER));
+        let series = match series_among(&words) {
+            Some((_, series)) => Some(name(series)?.parse().ok()?),
+            None => None,
+        };
+        Some(Naming { key: name(words.get(1)?)?.parse().ok()?, series })
     };
-    if let Some(key) = key()
+    if let Some(naming) = naming()
         && let Ok(client) = grid.client()
     {
         // The mistake may quote a line that has a password.
         let failure = Err::<(), _>("its job's file has a mistake; its client's log says which");
-        let _ = client.reporting(&key, async { failure }).await;
+        let _ = client.reporting(&naming, async { failure }).await;
     }
     Err(mistake)
 }
 
+/// The value of `--series`, and the place of the word that ends with it.
+fn series_among(run: &[String]) -> Option<(usize, &str)> {
+    run.iter().take_while(|word| *word != "--").enumerate().find_map(|(place, word)| match word.as_str() {
+        "--series" => Some((place + 1, run.get(place + 1)?.as_str())),
+        word => Some((place, word.strip_prefix("--series=")?)),
+    })
+}
+
+/// Fills in a key, or the name of a series.
 fn fill_in(key: &str) -> anyhow::Result<String> {
     ensure!(!key.starts_with('-'), "in `run`, options come after the key");
     let key = key.replace("{host}", &nix::unistd::gethostname()?.to_string_lossy());
-    ensure!(!key.contains(['{', '}', '$', '`']), "no shell reads the key, and only {{host}} is filled in: {key}");
+    ensure!(
+        !key.contains(['{', '}', '$', '`']),
+        "no shell reads the key or the series, and only {{host}} is filled in: {key}"
+    );
     Ok(key)
 }
 
@@ -98,15 +116,17 @@ impl Job {
         let job: Self = toml::from_str(text)?;
         let line = job.command_line(file)?;
         let Cli { command, grid, .. } = Cli::try_parse_from(&line)?;
-        let (key, domain) = match command {
-            crate::Command::Client(super::Command::Backup(backup)) => (backup.key, backup.domain),
+        let (naming, domain) = match command {
+            crate::Command::Client(super::Command::Backup(backup)) => {
+                (backup.version.naming(&backup.key), backup.domain)
+            }
             crate::Command::Client(super::Command::Put(put)) if put.reads_stdin() => {
                 bail!("a job has no stdin, so `put` needs a file, or \"--\" and a command")
             }
-            crate::Command::Client(super::Command::Put(put)) => (put.key, put.domain),
+            crate::Command::Client(super::Command::Put(put)) => (put.version.naming(&put.key), put.domain),
             _ => bail!("`run` must begin with \"backup\" or \"put\", and then the key"),
         };
-        Ok((job, Backup { line, grid, key, domain }))
+        Ok((job, Backup { line, grid, naming, domain }))
     }
 
     /// That of this process, with the backup in the place of `job FILE`. So options such as `--secret` are passed on.
@@ -116,10 +136,15 @@ impl Job {
             line.iter().rposition(|word| word == own).map(|place| line.remove(place));
         }
         line.retain(|word| word != "--");
-        let [verb, key, rest @ ..] = &self.run[..] else { bail!("`run` needs at least a command and a key") };
+        let [verb, key, ..] = &self.run[..] else { bail!("`run` needs at least a command and a key") };
         ensure!(!verb.starts_with('-'), "in `run`, options come after the key");
-        let key = fill_in(key)?;
-        line.extend([verb, &key].into_iter().chain(rest).map(OsString::from));
+        let mut run = self.run.clone();
+        run[1] = fill_in(key)?;
+        if let Some((place, series)) = series_among(&self.run) {
+            run[place].truncate(self.run[place].len() - series.len());
+            run[place] += &fill_in(series)?;
+        }
+        line.extend(run.into_iter().map(OsString::from));
         Ok(line)
     }
 

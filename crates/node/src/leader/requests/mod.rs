@@ -6,6 +6,7 @@
 mod access;
 mod blocks;
 mod roots;
+mod trails;
 
 use std::sync::Arc;
 

@@ -1,0 +1,131 @@
+//! Finds the backups whose mounts a new one expects: the last of its series and, unless the series is stated, the last of
+//! the same machine and path. Trails name their keys, so nothing is listed but the versions of those.
+
+use std::{future::ready, path::Path};
+
+use futures::{TryStreamExt, future::try_join};
+use gridvault_api::{Doubt, Key, Root, Steps, Trail};
+use gridvault_client::{Client, Error, PutOptions, Result};
+
+use crate::{
+    is_directory,
+    trust::{Trust, place_of},
+};
+
+/// The last backups of one series or place.
+#[derive(Default)]
+pub(crate) struct Predecessors {
+    /// The last that had its mounts checked, and any later ones.
+    pub roots: Vec<Root>,
+    /// The [`gridvault_api::Facts::mount_above`] of one of which only its step is left, or is in reach.
+    pub above: Option<u8>,
+}
+
+impl Predecessors {
+    /// For a backup of the directory at `top`. `bases` are those that the grid has offered.
+    ///
+    /// Returns those of the series, and those of the place. If the series has one, it does without a place that is out of reach.
+    pub async fn find(
+        client: &Client,
+        key: &Key,
+        top: &Path,
+        put: &PutOptions,
+        bases: &[Root],
+    ) -> Result<(Self, Option<Self>)> {
+        let series = put.series_of(key);
+        let (own, steps) =
+            try_join(last_of_key(client, key, |_| true), client.trail_of_series(key, put.series.as_ref())).await?;
+        let series = Self::along(client, &steps, own.clone(), key, |root| root.series == series).await?;
+        if put.series.is_some() {
+            return Ok((series, Some(Self::default())));
+        }
+        let has_series = series.last_checked().is_some();
+        match Self::of_place(client, key, top, &own, bases, has_series).await {
+            Err(Error::TimedOut(_)) if has_series => Ok((series, None)),
+            place => Ok((series, Some(place?))),
+        }
+    }
+
+    async fn of_place(
+        client: &Client,
+        key: &Key,
+        top: &Path,
+        own: &[Root],
+        bases: &[Root],
+        has_series: bool,
+    ) -> Result<Self> {
+        let place = place_of(top);
+        let of_place = client.trail(Trail::Place(place)).await?;
+        // A backup from before disk format 12 has its place only in its metadata, and is in no such trail.
+        let is_here = |root: &Root| match root.facts.place {
+            _ if root.is_unfinished() => false,
+            Some(its) => its == place,
+            None => !root.facts.is_unproved && Trust::of(client, root).is_some_and(|trust| trust.is_of(top)),
+        };
+        // Another job may back this directory up with another secret. It counts only if nothing else is known.
+        let is_readable = |root: &Root| is_here(root) && (root.facts.seal.is_none() || client.unseal(root).is_ok());
+        let offered = bases.iter().filter(|root| root.key != *key && root.facts.place.is_none());
+        let at_hand = Vec::from_iter(own.iter().chain(offered).filter(|root| is_readable(root)).cloned());
+        let found = Self::along(client, &of_place, at_hand, key, is_readable).await?;
+        if !has_series && found.last_checked().is_none() && of_place.0.iter().any(|(_, it)| it.is_sealed) {
+            return Self::along(client, &of_place, Vec::new(), key, is_here).await;
+        }
+        Ok(found)
+    }
+
+    /// Follows a trail until no step can be later than what has been found. `roots` are at hand, those of `own` among them.
+    async fn along(
+        client: &Client,
+        steps: &Steps,
+        roots: Vec<Root>,
+        own: &Key,
+        belongs: impl Fn(&Root) -> bool,
+    ) -> Result<Self> {
+        let directories = Vec::from_iter(steps.0.iter().filter_map(|(time, it)| Some((*time, &it.key, it.mounts?))));
+        let mut found = Self { roots, above: None };
+        for &(time_ms, key, mounts) in directories.iter().filter(|(_, key, _)| *key != own) {
+            if found.last_checked().is_some_and(|root| root.time_ms >= time_ms) {
+                break;
+            }
+            match last_of_key(client, key, &belongs).await {
+                Err(Error::TimedOut(_)) if !mounts.within => {
+                    found.roots.retain(|root| root.time_ms > time_ms);
+                    return Ok(Self { above: Some(mounts.above), ..found });
+                }
+                roots => found.roots.extend(roots?),
+            }
+        }
+        match found.last_checked().cloned() {
+            Some(last) => found.roots.retain(|root| root.key == last.key || root.time_ms > last.time_ms),
+            None if !steps.is_full() => {}
+            None if directories.iter().any(|(.., mounts)| mounts.within) => {
+                let why = "all the earlier backups that the grid remembers are deleted or unchecked";
+                return Err(Error::Broken(why.into()));
+            }
+            None => found.above = directories.first().map(|(.., mounts)| mounts.above),
+        }
+        Ok(found)
+    }
+
+    fn last_checked(&self) -> Option<&Root> {
+        self.roots.iter().filter(|root| is_checked(root)).max_by_key(|root| root.time_ms)
+    }
+}
+
+fn is_checked(root: &Root) -> bool {
+    root.facts.doubt != Some(Doubt::MountUnchecked)
+}
+
+/// Of the key's directories that belong: the newest, and the newest that had its mounts checked.
+async fn last_of_key(client: &Client, key: &Key, belongs: impl Fn(&Root) -> bool) -> Result<Vec<Root>> {
+    let counts = |root: &Root| is_directory(root) && belongs(root);
+    let newest = match client.newest_own(key).await? {
+        Some(newest) if !(counts(&newest) && is_checked(&newest)) => newest,
+        newest => return Ok(Vec::from_iter(newest)),
+    };
+    let versions = client.list_one(key, true).try_filter(|root| ready(root.domain == newest.domain && counts(root)));
+    let mut versions: Vec<Root> = versions.try_collect().await?;
+    versions.sort_by_key(Root::order);
+    let checked = versions.iter().rfind(|root| is_checked(root));
+    Ok(versions.last().filter(|root| !is_checked(root)).into_iter().chain(checked).cloned().collect())
+}
