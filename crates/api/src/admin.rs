@@ -162,6 +162,8 @@ pub enum AdminCommand {
         domain: String,
         number: Domain,
     },
+    /// Accept that jobs have been lost with an abandoned supernode, and so end [`LastNight::lacks_jobs`].
+    DismissLostJobs,
     /// Read a trail of the caller's domain, as far as its prefix covers the keys. It needs only the read role.
     ReadTrail(crate::Trail),
     /// Ask whether the caller's token has ever sealed a backup. It needs only the read role.
@@ -202,6 +204,7 @@ pub enum Setting {
         term: u64,
     },
     FreeOrphans,
+    DismissLostJobs,
 }
 
 impl AdminCommand {
@@ -215,6 +218,7 @@ impl AdminCommand {
             Self::Forget { node, accept_data_loss } => Some(Setting::Forget { node, accept_data_loss }),
             Self::Abandon { prefix, term } => Some(Setting::Abandon { prefix, term }),
             Self::FreeOrphans => Some(Setting::FreeOrphans),
+            Self::DismissLostJobs => Some(Setting::DismissLostJobs),
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -231,6 +235,7 @@ impl AdminCommand {
             Setting::Forget { node, accept_data_loss } => Self::Forget { node, accept_data_loss },
             Setting::Abandon { prefix, term } => Self::Abandon { prefix, term },
             Setting::FreeOrphans => Self::FreeOrphans,
+            Setting::DismissLostJobs => Self::DismissLostJobs,
         }
     }
 }

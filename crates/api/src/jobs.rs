@@ -58,6 +58,9 @@ pub struct LastNight {
     pub time_ms: u64,
     /// By token, and each token's worst first.
     pub jobs: Vec<Job>,
+    /// Jobs or schedules that an abandoned supernode had may be missing: they have yet to arrive, or have been lost.
+    #[serde(default)]
+    pub lacks_jobs: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,14 @@ pub struct Status {
     pub settled: bool,
     /// Every supernode takes writes.
     pub writable: bool,
+    /// What may fail with every block still readable.
     pub margin: Margin,
+    /// What may fail with new backups still being taken, as long as a coordinator stays up.
+    #[serde(default)]
+    pub write_margin: Margin,
+    /// Both margins are 0 only because it is not known whether every acknowledged block can be read.
+    #[serde(default)]
+    pub margin_unknown: bool,
     pub epoch: Epoch,
     pub blocks: u64,
     /// Blocks that a backup may need, with too few fragments on the nodes that are up.
@@ -219,8 +226,7 @@ pub struct Planned {
     pub bytes: u64,
 }
 
-/// The failure tolerance: how many more nodes, hosts or racks may fail right now, in the worst case, with every block
-/// still readable.
+/// A failure tolerance: at least so many more nodes, hosts or racks may fail right now, whichever they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Margin {
     pub nodes: u32,

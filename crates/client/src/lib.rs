@@ -47,7 +47,7 @@ pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked};
 pub use error::{Error, Result};
 pub use fingerprint::{Fingerprint, Fingerprinter};
 use gateways::Gateways;
-pub use get::{Download, Shown, TreeReader, Wholeness};
+pub use get::{Download, Shown, Substitute, TreeReader, Wholeness};
 use pacing::Pacing;
 pub use progress::Progress;
 pub use put::{LastCheck, Mended, OptionalReads, Piece, PutOptions, Staged, Stored, Trailer};

@@ -3,26 +3,21 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use gridvault_api::{AdminReply, Error, Grant, Serial};
+use gridvault_api::{AdminReply, Error, Serial};
 use gridvault_protocol::{
     map::{Holder, Map, Slot, Term},
     placement::{self, NotAbandoned, Remains},
     prefix::Prefix,
-    state::JobChange,
 };
-use gridvault_wire::{Fault, ask, jobs::ChangeJob, peer::Salvage};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use gridvault_wire::{Fault, ask, peer::Salvage};
+use tokio::{sync::watch, time::Instant};
 
-use crate::{admin_commands::Answer, schedule::Schedule, shared::Shared, watch::Watch};
+use crate::{admin_commands::Answer, lost_jobs, schedule::Schedule, shared::Shared, watch::Watch};
 
 /// For a disk to read a supernode's roots.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// For how long what the disks have said serves the retries of a command.
 const FINDINGS_LAST: Duration = Duration::from_secs(10);
-const JOBS_AT_ONCE: usize = 64;
 
 type Findings = Result<Option<Arc<Remains>>, Error>;
 
@@ -32,6 +27,8 @@ pub struct Salvaging(Option<Reading>);
 
 struct Reading {
     of: (Prefix, Term),
+    /// It is for no mere preview, and so puts the jobs in the registry.
+    saves_jobs: bool,
     findings: watch::Receiver<Option<(Findings, Instant)>>,
 }
 
@@ -61,7 +58,7 @@ impl Salvaging {
         if map.lineage.author != shared.author {
             return None;
         }
-        let remains = match self.take_findings(shared, old)? {
+        let remains = match self.take_findings(shared, old, term.is_some())? {
             Ok(remains) => remains,
             Err(error) => return Some(Err(error)),
         };
@@ -74,10 +71,6 @@ impl Salvaging {
             Ok(cost) => {
                 tracing::warn!(prefix = ?old.0, missing = ?cost.missing, "abandoning a supernode");
                 gridvault_protocol::mark("an abandoned supernode");
-                let kept = next.abandonments.salvaged_jobs().saturating_sub(map.abandonments.salvaged_jobs());
-                if let Some(remains) = remains.filter(|remains| remains.jobs.len() > kept) {
-                    shared.spawn(hand_over(shared.clone(), old.1, remains.jobs[kept..].to_vec()));
-                }
                 *map = next;
                 Some(Ok(Schedule::request_collection(map, false)))
             }
@@ -85,38 +78,25 @@ impl Salvaging {
     }
 
     /// `None` while the logs are being read.
-    fn take_findings(&mut self, shared: &Arc<Shared>, of: (Prefix, Term)) -> Option<Findings> {
+    fn take_findings(&mut self, shared: &Arc<Shared>, of: (Prefix, Term), saves_jobs: bool) -> Option<Findings> {
         if let Some(reading) = &self.0 {
             let (findings, at) = reading.findings.borrow().clone()?;
-            if self.0.take().is_some_and(|reading| reading.of == of) && at.elapsed() < FINDINGS_LAST {
+            if self.0.take().is_some_and(|it| (it.of, it.saves_jobs) == (of, saves_jobs))
+                && at.elapsed() < FINDINGS_LAST
+            {
                 return Some(findings);
             }
         }
         let ((done, findings), task_shared) = (watch::channel(None), shared.clone());
-        shared.spawn(async move { _ = done.send(Some((longest_log(&task_shared, of).await, Instant::now()))) });
-        self.0 = Some(Reading { of, findings });
+        shared.spawn(async move {
+            let findings = longest_log(&task_shared, of).await;
+            if saves_jobs && let Ok(Some(remains)) = &findings {
+                lost_jobs::save(&task_shared, (of.0, of.1.life()), remains).await;
+            }
+            _ = done.send(Some((findings, Instant::now())));
+        });
+        self.0 = Some(Reading { of, saves_jobs, findings });
         None
-    }
-}
-
-/// Gives the jobs for which the map has no room to the supernode that has begun after the `old` term.
-async fn hand_over(shared: Arc<Shared>, old: Term, jobs: Vec<JobChange>) {
-    for some in jobs.chunks(JOBS_AT_ONCE) {
-        while join_all(some.iter().map(|change| send_job(&shared, old, change))).await.contains(&None) {
-            sleep(Duration::from_secs(1)).await;
-        }
-    }
-}
-
-/// `None` if it is to be sent again, which does no harm.
-async fn send_job(shared: &Shared, old: Term, change: &JobChange) -> Option<()> {
-    let map = shared.map();
-    let (node, leader) = map.supernode_of(&change.home()).filter(|it| it.term.life() > old.life())?.leader()?;
-    let request = ChangeJob { leader, by: Grant::authority().into(), change: change.clone(), audit_event: None };
-    match shared.unless_down(node, ask(shared.network(), map.endpoint(node)?, &request, READ_TIMEOUT)).await {
-        // An administrator may have set another schedule meanwhile.
-        Ok(()) | Err(Fault::Refused(Error::Invalid(_))) => Some(()),
-        Err(_) => None,
     }
 }
 

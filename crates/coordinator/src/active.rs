@@ -29,7 +29,7 @@ use crate::{
     admin_commands::{self, Answered, PendingCommands, Reply},
     audit_log,
     balancer::Balancer,
-    delivery, heartbeat, names, rebuild,
+    delivery, heartbeat, lost_jobs, names, rebuild,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -96,6 +96,7 @@ impl Active {
         shared.spawn(crate::own_link::keep_testing(shared.clone()));
         shared.spawn(names::keep_names(shared.clone()));
         shared.spawn(audit_log::keep_storing(shared.clone()));
+        shared.spawn(lost_jobs::keep_handing_over(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
             events,
@@ -276,6 +277,7 @@ impl Active {
         map.time = map.recorded_time();
         map.time.refresh(watch.reports.values());
         audit_log::draft(&shared, &mut map);
+        lost_jobs::draft(&shared, &mut map);
         let answers = self.commands.draft(&shared, &mut map, &watch, now_ms);
 
         let health_view = watch.health_view(&map);
@@ -285,6 +287,7 @@ impl Active {
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);
         map.loss_suspected = self.losses.review(&map, &health_view);
+        map.doubts_last_batches = placement::doubts_last_batches(&map, &health_view);
         let unnoted = watch.reports.values().map(|report| &report.unnoted);
         map.failed_reads = FailedReads::next(&map, |supernode| health_view.survey(supernode), unnoted);
         let is_blind = is_blind(&map, &health_view);

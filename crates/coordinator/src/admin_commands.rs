@@ -276,6 +276,10 @@ fn apply_command(
             Arc::make_mut(&mut map.abandonments).free_orphans(map.collection.epoch);
             AdminReply::Done
         }
+        AdminCommand::DismissLostJobs => {
+            Arc::make_mut(&mut map.abandonments).lacking_jobs.clear();
+            AdminReply::Done
+        }
         // These commands are answered elsewhere, and never get here.
         AdminCommand::PreviewAbandon { .. } | AdminCommand::Abandon { .. } => AdminReply::Done,
         AdminCommand::Preview { .. }

@@ -24,6 +24,7 @@ mod form;
 mod heartbeat;
 mod history;
 mod lease;
+mod lost_jobs;
 mod names;
 mod own_link;
 mod rebuild;

@@ -17,7 +17,9 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Coordinator, history::History, names::Directory, roll_call::RollCalls, usage::Books, watch::Watch};
+use crate::{
+    Coordinator, history::History, lost_jobs::Life, names::Directory, roll_call::RollCalls, usage::Books, watch::Watch,
+};
 
 pub const TICK: Duration = Duration::from_millis(100);
 const MAX_DELIVERIES: usize = 64;
@@ -37,6 +39,8 @@ pub struct Shared {
     pub directory: Directory,
     /// The audit events that have last been stored in a chain, and so may leave the map.
     pub logged: Mutex<BTreeSet<AuditEventId>>,
+    /// The entries of the map's `lacking_jobs` whose jobs have all arrived, and which so may leave it.
+    pub handed_over: Mutex<BTreeSet<Life>>,
     /// Wakes the main loop for an immediate step.
     pub wake: Notify,
     /// Has every node sent a heartbeat at once, to name the first suspect to its witnesses, or to tell gateways of a change that concerns backups.
@@ -62,6 +66,7 @@ impl Shared {
             books: Books::default(),
             directory: Directory::default(),
             logged: Mutex::default(),
+            handed_over: Mutex::default(),
             wake: Notify::new(),
             suspected: Notify::new(),
             deliveries: Semaphore::new(MAX_DELIVERIES),

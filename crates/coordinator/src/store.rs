@@ -1,5 +1,5 @@
-//! What the registry holds besides the lease: the map, and the record of acknowledged batches. Each has a key, whose
-//! value is a format number and then postcard, which for the map is under zstd.
+//! What the registry holds besides the lease: the map, the record of acknowledged batches, and the jobs of abandoned
+//! supernodes. Each has a key, whose value is a format number and then postcard, which for the map is under zstd.
 
 use std::{io::Read, sync::Arc, time::Duration};
 
@@ -10,9 +10,12 @@ use gridvault_protocol::{
     placement::Acknowledged,
 };
 
+use crate::lost_jobs::{Life, SavedJobs};
+
 pub const MAP_KEY: &str = "map";
 const ACKNOWLEDGED_KEY: &str = "acknowledged";
 const ACKNOWLEDGED_FORMAT: u8 = 1;
+const JOBS_FORMAT: u8 = 1;
 /// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.
@@ -93,6 +96,26 @@ impl Store {
         let bytes = postcard::to_stdvec(&(ACKNOWLEDGED_FORMAT, grid, known)).map_err(format_error)?;
         Ok(with_timeout(self.registry.swap(ACKNOWLEDGED_KEY, expected, bytes.into())).await?.is_some())
     }
+
+    /// `None` if the registry has none that are of this grid, and can be decoded.
+    pub async fn read_jobs(&self, grid: GridId, life: Life) -> Result<Option<SavedJobs>, StoreError> {
+        let (_, bytes) = with_timeout(self.registry.get(&jobs_key(life))).await?.unzip();
+        Ok(match postcard::from_bytes(&bytes.unwrap_or_default()) {
+            Ok::<(u8, GridId, _), _>((JOBS_FORMAT, of, jobs)) if of == grid => Some(jobs),
+            _ => None,
+        })
+    }
+
+    /// Replaces what the registry has, unless another coordinator does so at the same time.
+    pub async fn write_jobs(&self, grid: GridId, life: Life, jobs: &SavedJobs) -> Result<(), StoreError> {
+        let (key, bytes) = (jobs_key(life), postcard::to_stdvec(&(JOBS_FORMAT, grid, jobs)).map_err(format_error)?);
+        let (revision, _) = with_timeout(self.registry.get(&key)).await?.unzip();
+        Ok(with_timeout(self.registry.swap(&key, revision, bytes.into())).await.map(drop)?)
+    }
+}
+
+fn jobs_key((prefix, life): Life) -> String {
+    format!("jobs-p{prefix}-{life}")
 }
 
 /// What the registry holds under [`MAP_KEY`].

@@ -99,19 +99,26 @@ function showAge() {
   show('age', age && `These figures are ${age}.`);
 }
 
-function showSignIn(refusal) {
+// Leaves nothing on the page that the last token has been shown, or that its user has searched for.
+function forgetUser() {
   delete sessionStorage.token;
   [latest, failure, asked, document.title] = [undefined, undefined, asked + 1, 'Gridvault'];
-  [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('sign-in').hidden] = [true, true, true, false];
+  [choice, moreTenants, byId('find').value, byId('find-tenant').value] = [{ find: '', skip: 0 }, 0, '', ''];
+  [main.hidden, byId('trouble').hidden] = [true, true];
   clearTimeout(timer);
-  show('source');
-  show('jobs');
+  ['source', 'jobs', 'tenants'].forEach(id => show(id));
   forgetVersions();
+}
+
+function showSignIn(refusal) {
+  forgetUser();
+  [byId('leave').hidden, byId('sign-in').hidden] = [true, false];
   show('refusal', refusal);
   byId('token').focus();
 }
 
 function enter(token) {
+  forgetUser();
   // A whole client.toml may have been pasted. Other characters could not be sent in a header.
   sessionStorage.token = (/token = "(.*?)"/.exec(token)?.[1] ?? token).replace(/[^!-~]/g, '');
   byId('token').value = '';

@@ -19,20 +19,25 @@ export function showVerdict({ value: night, reason }, status) {
   const counts = night?.counts ?? {};
   const wrong = ['overdue', 'failed', 'flagged'].filter(group => counts[group]);
   const trouble = wrong.map(group => `${number(counts[group])} ${group}`).join(', ');
+  // A client's token is shown only its own domain's jobs.
+  const within = night?.domain ? ` in the domain ${night.domain}` : '';
+  const isUnknown = reason || (night.lacks_jobs && !trouble);
   const [tone, words] = status.health === 'unavailable' ? ['bad', `Some backups cannot be read${status.cannot_tell ? ' from here' : ''}`]
-    : isFull(status) ? ['bad', 'The grid is full, and refuses backups'] : reason ? ['warn', 'Last night is not known']
-      : trouble ? [GROUPS[wrong[0]], trouble]
-        : night.expected ? ['good', 'No backup is overdue'] : ['idle', 'No backups are expected yet'];
+    : isFull(status) ? ['bad', 'The grid is full, and refuses backups'] : isUnknown ? ['warn', 'Last night is not known']
+      : trouble ? [GROUPS[wrong[0]], trouble + within]
+        : night.expected ? ['good', `No backup is overdue${within}`] : ['idle', `No backups are expected yet${within}`];
   const more = reason ? `The jobs cannot be listed: ${reason.message}.`
+    : night.lacks_jobs ? 'Jobs that an abandoned supernode had may be missing here; see `gridvault overdue`.'
     : night.expected ? `${count(night.expected, 'job')} on a schedule. Others are counted for 24 hours.`
       : 'Nobody can be overdue until a token has `--expect-every`. Jobs are counted for 24 hours.';
   byId('verdict').className = `headline ${tone}`;
-  show('verdict', html('strong', {}, words), html('p', { class: 'faint' }, withCode(more)));
+  show('verdict', html('strong', {}, words), html('p', { class: 'faint' }, withCode(more),
+    within && ' Other domains are not counted: a watch token or an administrator’s counts them all.'));
   for (const button of byId('groups').children) {
     button.className = `card ${counts[button.value] ? GROUPS[button.value] : 'idle'}`;
     button.querySelector('b').textContent = night ? number(counts[button.value]) : '–';
   }
-  return reason ? words : trouble;
+  return isUnknown ? words : trouble && trouble + within;
 }
 
 export function badges({ overdue, state, flag }) {

@@ -32,7 +32,7 @@ export function showSummary(status) {
   showCollection(status);
 }
 
-const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, but there would be no failover or repair.'];
+const NO_FAILOVER = 'Every block has all its fragments, but there would be no failover or repair.';
 const FULL = ['bad', 'Full', 'Disks lack free space, so backups are refused.'];
 const UNCHECKED = ['warn', 'Degraded', 'It is not known whether every backup can be read.'];
 
@@ -51,19 +51,25 @@ export function advice(status) {
     : 'Replace it.';
   const isFourDown = status.obstacle === 'fragments' && down.length && !status.lost_blocks &&
     Math.min(...status.supernodes.map(it => it.fragments)) === 8;
+  const startThem = down.length &&
+    `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`;
   return [
     status.ungoverned?.advice,
-    status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
+    status.health === 'unavailable' && startThem,
+    status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. ` +
+      `${down.length ? 'If that stays so, ' : ''}\`gridvault verify\` names the backups.`,
     status.lost_blocks && status.collection.orphans_kept_until_ms &&
       'If it names none, they are leftovers of lost or deleted backups, which `gridvault gc --free-orphans` frees.',
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
+    status.margin_unknown && status.unconfirmed_blocks &&
+      'A write that was interrupted may have been acknowledged, and cannot be read. `gridvault gc` finds out.',
     status.unreported_supernodes &&
       `No figures from ${count(status.unreported_supernodes, 'supernode')}, so the totals here are too low.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
     status.collection.audit_failed && 'An audit disagreed with the reference counts, so nothing is deleted. Keep the logs.',
     !status.coordinator && !status.ungoverned &&
       'No coordinator is active, so failover and garbage collection wait. Start one.',
-    down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
+    status.health !== 'unavailable' && startThem,
     isFourDown
       ? 'Data that is coded 9+3, as it is by default, is lost unless one of them returns. Only 8+4 data can do without them.'
       : status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
@@ -74,11 +80,13 @@ export function advice(status) {
 }
 
 export function headline(status) {
-  const onlyUngoverned = status.ungoverned && status.health === 'healthy';
   const isUnchecked = status.health === 'degraded' && (status.unreported_supernodes || status.doubtful_blocks);
   if (status.cannot_tell) return ['bad', 'Unknown', 'Most nodes are down, or this machine is cut off from them.'];
   if (status.health !== 'unavailable' && isFull(status)) return FULL;
-  return onlyUngoverned ? UNGOVERNED : isUnchecked ? UNCHECKED : HEADLINES[status.health];
+  if (status.health === 'healthy' && !status.coordinator) {
+    return ['warn', status.ungoverned ? 'Not governed' : 'No coordinator', NO_FAILOVER];
+  }
+  return isUnchecked ? UNCHECKED : HEADLINES[status.health];
 }
 
 function showHealth(status) {
@@ -86,9 +94,10 @@ function showHealth(status) {
   const margin = (left, thing, tone) =>
     html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);
   const or = () => html('span', { class: 'faint' }, 'or');
+  const margins = ({ nodes, hosts, racks }, tones) => html('div', { class: 'margins' },
+    margin(nodes, 'node', tones[nodes]), or(), margin(hosts, 'host'), or(), margin(racks, 'rack'));
   const fewest = SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
   const cell = (_, at) => html('i', { class: at < fewest && (fewest < NEEDED ? 'bad' : at < NEEDED ? 'data' : 'good') });
-  const { nodes, hosts, racks } = status.margin;
   document.title = `${word} · Gridvault`;
   byId('health').className = `card ${tone}`;
   show('health',
@@ -97,11 +106,13 @@ function showHealth(status) {
       html('p', {}, meaning, ' ', status.writable ? 'Writes are taken.' : html('b', { class: 'bad' }, 'Some writes must wait.')),
       html('ul', {}, advice(status).map(line => html('li', {}, withCode(line))))),
     html('div', {},
-      heading('Can still lose any'),
-      html('div', { class: 'margins' },
-        margin(nodes, 'node', ['bad', 'warn', 'warn'][nodes]), or(),
-        margin(hosts, 'host'), or(), margin(racks, 'rack')),
-      html('p', { class: 'faint' }, 'at once, and still read every backup')),
+      heading('Can still lose at least'),
+      status.margin_unknown ? html('div', { class: 'margins' }, html('b', { class: 'warn' }, 'Not known')) : [
+        margins(status.margin, ['bad', 'warn', 'warn']),
+        html('p', { class: 'faint' }, 'at once, and still read every backup'),
+        margins(status.write_margin, ['warn']),
+        html('p', { class: 'faint' }, 'and still take new backups'),
+      ]),
     html('div', {},
       heading('Weakest block'),
       html('div', { class: 'fragments' }, Array.from({ length: SLOTS }, cell)),
@@ -134,7 +145,7 @@ function showRepair(status) {
   const left = status.pending_bytes;
   const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
-  const time = status.seconds_left ? `, over ${duration(status.seconds_left)}` : '';
+  const time = status.seconds_left ? `, for at least ${duration(status.seconds_left)}` : '';
   show('repair', heading('Repair and growth'),
     status.obstacle ? figure('Blocked', left ? `with ${size(left)} left` : '', 'bad')
       : left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),

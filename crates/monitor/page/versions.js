@@ -16,8 +16,8 @@ async function fetchVersions({ domain_number: domain, prefix, key, serial, is_jo
     const page = await ask('api/versions', { domain, prefix, exact: key === prefix, ...(key && !isJoint && { job: key }), ...after });
     [versions, more] = [versions.concat(page.versions), page.more];
   }
-  // Other jobs may have keys that begin alike, or the same key.
-  versions = versions.filter(version => !key || (version.of_job && (version.serial === serial || version.delete_marker)));
+  // Other tokens and jobs may have keys that begin alike, or the same key. Anybody's delete marker hides a job's object.
+  versions = versions.filter(version => version.of_job && (version.serial === serial || (key && version.delete_marker)));
   return { versions: versions.sort((a, b) => b.time_ms - a.time_ms || b.version - a.version), more };
 }
 
@@ -46,7 +46,9 @@ function versionRow(version, now, hasOneKey) {
 }
 
 function listing({ versions, more }, job, now) {
-  if (!versions.length) return [html('p', { class: 'empty' }, 'The grid has no version of it.')];
+  const none = more ? 'None is among the first versions under its prefix, and the others were not read.'
+    : job.key ? 'The grid has no version of it.' : 'The grid has no version that this token has stored.';
+  if (!versions.length) return [html('p', { class: 'empty' }, none)];
   const hasOneKey = job.key === job.prefix;
   const titles = [!hasOneKey && 'Key', 'Version', 'Stored', 'Size', 'New', 'Took', 'Notes'].filter(Boolean);
   const total = more ? `Only the first ${count(versions.length, 'version')}, by key, were read` : count(versions.length, 'version');

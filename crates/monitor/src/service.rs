@@ -7,7 +7,8 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    DomainFigures, Error, Grant, Group, Job, Key, LastNight, ListRequest, Listing, Result, Role, Root, Version,
+    DEFAULT_DOMAIN, DomainFigures, Error, Grant, Group, Job, Key, LastNight, ListRequest, Listing, Result, Role, Root,
+    Version,
 };
 use gridvault_block::Domain;
 use serde::Deserialize;
@@ -94,7 +95,12 @@ impl Service {
         let (last_night, matches) = (self.last_night(backups, &viewer).await?, query.matcher());
         let counts = Value::from_iter(last_night.counts().map(|(group, jobs)| (group.name(), jobs)));
         let expected = last_night.jobs.iter().filter(|job| job.every_seconds.is_some()).count();
-        let mut view = json!({"time_ms": last_night.time_ms, "counts": counts, "expected": expected});
+        // Whoever may watch is in the default domain.
+        let domain = (viewer.watched() != Domain::ANY).then_some(DEFAULT_DOMAIN);
+        let LastNight { time_ms, lacks_jobs, .. } = *last_night;
+        let mut view = json!({
+            "time_ms": time_ms, "counts": counts, "expected": expected, "domain": domain, "lacks_jobs": lacks_jobs,
+        });
         if viewer.role == Role::Admin {
             let is_in_group = |job: &Job| match query.group {
                 Some(group) => job.is_in(group),

@@ -35,6 +35,8 @@ impl Node {
         loop {
             self.coordinators.until_lost().await;
             self.rpc.set_suspects(&[]);
+            // Heartbeats would begin these, and the next status needs their outcomes.
+            self.begin_test_reads();
             let answers = self.coordinators.ask_all(&Register(self.report()), SILENT).await;
             let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.coordinators.active().is_none());
             let before = self.coordinators.note_ungoverned(ungoverned);

@@ -181,9 +181,7 @@ impl Node {
             self.rpc.set_suspects(&suspects);
             self.peers().iter().for_each(|peer| peer.store.note_verdict(slow_disks.contains(&peer.store.id)));
         }
-        for peer in self.peers().into_iter().filter(|peer| peer.store.begin_test_read_if_due()) {
-            self.host.spawn(async move { peer.store.finish_test_read().await });
-        }
+        self.begin_test_reads();
         for peer in self.peers().into_iter().filter(|peer| slow_disks.contains(&peer.store.id)) {
             self.host.spawn(async move { peer.store.time_test_write().await });
         }
@@ -201,6 +199,12 @@ impl Node {
     async fn answer_at_peer<Q: Question>(&self, request: AtPeer<Q>) -> Result<Q::Reply, Fault> {
         let peer = self.peers().into_iter().find(|peer| peer.store.mount == request.question.addressee().mount);
         peer.ok_or(Fault::Misdirected)?.deputy.answer(request).await
+    }
+
+    pub(crate) fn begin_test_reads(&self) {
+        for peer in self.peers().into_iter().filter(|peer| peer.store.begin_test_read_if_due()) {
+            self.host.spawn(async move { peer.store.finish_test_read().await });
+        }
     }
 
     async fn until_map(&self, grid: GridId, is_awaited: impl Fn(&Map) -> bool) -> Result<(), Fault> {

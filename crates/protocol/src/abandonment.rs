@@ -118,10 +118,6 @@ impl Abandonments {
         self.all.iter().flat_map(|it| &it.lost_tokens).any(|lost| lost.contains(&token))
     }
 
-    pub fn salvaged_jobs(&self) -> usize {
-        self.jobs.len()
-    }
-
     /// Keeps as many of these as there is room for, until the new chain has them.
     pub(crate) fn salvage(&mut self, jobs: &[JobChange]) {
         self.jobs.extend_from_slice(jobs);

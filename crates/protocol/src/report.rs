@@ -305,8 +305,8 @@ pub struct Survey {
     pub check_pending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
     pub undecided: bool,
-    /// Such a block cannot be read, and might be if the `unheard` holders answered. Used only for the margin.
-    pub has_hidden_batch: bool,
+    /// Too few disks have shown files with some term's last batch. Used only for the margin.
+    pub has_short_batch: bool,
     /// A read has failed in some container, and repair has yet to check it (R10).
     pub has_quarantine: bool,
     /// The notes of [`Map::failed_reads`] that may leave the map.

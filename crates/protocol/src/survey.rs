@@ -547,8 +547,6 @@ struct UnconfirmedBatch {
     fragments_needed: usize,
     /// The working disks that have them all, or `None` if they cannot be read.
     spread: Option<Spread>,
-    /// Enough slots have them, or have a holder that has not answered.
-    may_be_readable: bool,
 }
 
 fn unconfirmed_batches(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<UnconfirmedBatch> {
@@ -561,12 +559,8 @@ fn unconfirmed_batches(state: &State, supernode: &Supernode, holdings: &[Holding
     }
     let judge = |((id, fragments_needed), (blocks, end))| {
         let (files, has_it) = (Files { id, supernode, holdings }, |held: &Held| held.length >= end && !held.has_holes);
-        let readable = files.spread(DiskState::Readable, has_it);
-        let is_readable = fragments_in(&readable) >= fragments_needed;
-        let unheard = short_of(DiskState::Readable, supernode, holdings).map(|(slot, _)| usize::from(slot));
-        let possible = BTreeSet::from_iter(unheard.chain((0..SLOTS).filter(|slot| readable[*slot].is_some())));
+        let is_readable = fragments_in(&files.spread(DiskState::Readable, has_it)) >= fragments_needed;
         UnconfirmedBatch {
-            may_be_readable: possible.len() >= fragments_needed,
             blocks,
             fragments_needed,
             spread: is_readable.then(|| files.spread(DiskState::Working, has_it)),
@@ -647,7 +641,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let recorded = state.index.losses().count() as u64;
     let mut unreadable = unconfirmed_batches(state, supernode, holdings);
     unreadable.retain(|batch| batch.spread.is_none());
-    let has_hidden_batch = unreadable.iter().any(|batch| batch.blocks > 0 && batch.may_be_readable);
+    let has_short_batch = !unreadable.is_empty();
     let unconfirmed =
         Vec::from_iter(unreadable.into_iter().filter_map(|batch| unconfirmed(batch, supernode, &unheard)));
     let undecided = !unconfirmed.is_empty();
@@ -671,7 +665,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         lost_blocks: recorded + possible_losses.iter().map(|doubt| doubt.blocks).sum::<u64>(),
         possible_losses,
         undecided,
-        has_hidden_batch,
+        has_short_batch,
         read_only: short_of(DiskState::Working, supernode, holdings).filter(|it| !unheard.contains(it)).collect(),
         unheard,
         ..Survey::default()

@@ -529,3 +529,15 @@ fn r8_a_slot_that_is_moving_counts_only_while_both_its_disks_keep_their_mounts()
         }
     }
 }
+
+#[test]
+fn backups_go_on_without_as_many_nodes_as_the_status_says_and_with_no_fewer() {
+    for (nodes, may_lose) in [(12, 0), (13, 1), (14, 2), (15, 3), (17, 3)] {
+        let grid = grid_with_a_backup(nodes as u64, nodes);
+        let (status, peers) = (grid.status(), grid.peers());
+        assert_eq!((status.margin.nodes, status.write_margin.nodes as usize), (3, may_lose));
+        grid.strike(&peers[..may_lose], ProcessFault::PowerOff);
+        grid.back_up("tuesday", &grid.data(30_000));
+        assert_eq!(grid.status().write_margin.nodes, 0, "{nodes} nodes");
+    }
+}

@@ -32,7 +32,10 @@ use self::{
     substitutes::Substitutes,
     verify::Visited,
 };
-pub use self::{remains::Shown, verify::Wholeness};
+pub use self::{
+    remains::Shown,
+    verify::{Substitute, Wholeness},
+};
 use crate::{
     Client, Error, Result,
     session::Session,

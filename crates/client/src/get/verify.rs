@@ -2,16 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     sync::Arc,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
 use gridvault_block::{Address, Child, Subtree};
 use gridvault_seal::BadSeal;
 use parking_lot::Mutex;
 
-use super::{cut_short, fetch::read};
+use super::{TreeReader, cut_short, fetch::read};
 use crate::{Client, Error, Part, Progress, Result, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
@@ -61,6 +62,15 @@ pub enum Wholeness {
     Unknown,
 }
 
+/// Where a restore finds the content of deltas that have lost their bases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Substitute {
+    /// In the version's own spare, which is whole, and is kept for as long as the version is.
+    Spare,
+    /// In other versions, which may be deleted at any time.
+    OtherVersions,
+}
+
 impl Client {
     /// Puts each of `roots` to the check that a backup must pass to commit (R10). That reads no data.
     pub async fn check_trees(&self, roots: &[&Root]) -> Vec<Wholeness> {
@@ -83,6 +93,11 @@ impl Client {
         roots.iter().map(|root| found.get(&root.address).cloned().unwrap_or(Wholeness::Unknown)).collect()
     }
 
+    /// Has every disk show that it works now. The next status knows of those that do not.
+    pub async fn call_the_roll(&self) -> Result<()> {
+        self.check_group(&[]).await.1.map(drop)
+    }
+
     /// Returns `tops` with the grid's answer about them.
     async fn check_group<'a>(&self, tops: &'a [Address]) -> (&'a [Address], Result<api::Result<()>>) {
         let check = |gateway: Arc<dyn Gateway>| async move {
@@ -101,7 +116,7 @@ impl Client {
         self.unseal(root)?;
         // The download of an empty stream reads no block, so it would verify nothing.
         if root.bytes > 0 {
-            match self.verify_stream(root, progress).await {
+            match verify_stream(self.open(root).strict(), root, progress).await {
                 Err(Error::NotAStream) => {}
                 verified => return verified,
             }
@@ -117,6 +132,28 @@ impl Client {
             Err(BadSeal::Absent) => self.with_sealing(None).verify(root, progress).await,
             Err(BadSeal::NoSecret(_) | BadSeal::OtherSecret { .. }) => self.verify_blocks(root, progress).await,
         }
+    }
+
+    /// For a version that has failed [`Self::verify`]: reads it as a restore does, with substitutes. `None` if it cannot
+    /// be restored that way either, as far as this client can tell.
+    pub async fn verify_with_substitutes(&self, root: &Root, progress: &Progress) -> Result<Option<Substitute>> {
+        if !root.facts.has_deltas || self.unseal(root).is_err() {
+            return Ok(None);
+        }
+        let restores = async |reader| match verify_stream(reader, root, progress).await {
+            Err(Error::Broken(_) | Error::NotAStream) => Ok(false),
+            read => read.map(|()| true),
+        };
+        if let Ok(key) = root.spare_key() {
+            let is_its_own = |it: &Root| ready(it.key == key && it.domain == root.domain);
+            for spare in self.list_unfinished(key.as_str()).try_filter(is_its_own).try_collect::<Vec<_>>().await? {
+                let is_whole = self.check_trees(&[&spare]).await == [Wholeness::Whole];
+                if is_whole && restores(self.open(root).with_spare(root, spare)).await? {
+                    return Ok(Some(Substitute::Spare));
+                }
+            }
+        }
+        Ok(restores(self.open(root)).await?.then_some(Substitute::OtherVersions))
     }
 
     /// Whether some list of the leaves under `root` cannot be read. This reads no leaf, and needs no secret.
@@ -139,21 +176,6 @@ impl Client {
         Ok(false)
     }
 
-    async fn verify_stream(&self, root: &Root, progress: &Progress) -> Result<()> {
-        let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
-        let mut jobs = self.open(root).strict().download(0..root.bytes, Some(visited.clone())).jobs;
-        let mut count = |read_bytes: u64| {
-            let bytes = read_bytes + visited.take_repeated_bytes();
-            progress.done.add(bytes);
-            left_bytes = left_bytes.saturating_sub(bytes);
-        };
-        while let Some(job) = jobs.recv().await {
-            count(job.await?.iter().map(|leaf| leaf.len() as u64).sum());
-        }
-        count(0);
-        if left_bytes == 0 { Ok(()) } else { Err(cut_short()) }
-    }
-
     async fn verify_blocks(&self, root: &Root, progress: &Progress) -> Result<()> {
         let (session, visited) = (Session::leaving_packed(self), Visited::default());
         let mut unread = vec![Part::top(root).child];
@@ -168,4 +190,19 @@ impl Client {
         }
         Ok(())
     }
+}
+
+async fn verify_stream(reader: TreeReader, root: &Root, progress: &Progress) -> Result<()> {
+    let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
+    let mut jobs = reader.download(0..root.bytes, Some(visited.clone())).jobs;
+    let mut count = |read_bytes: u64| {
+        let bytes = read_bytes + visited.take_repeated_bytes();
+        progress.done.add(bytes);
+        left_bytes = left_bytes.saturating_sub(bytes);
+    };
+    while let Some(job) = jobs.recv().await {
+        count(job.await?.iter().map(|leaf| leaf.len() as u64).sum());
+    }
+    count(0);
+    if left_bytes == 0 { Ok(()) } else { Err(cut_short()) }
 }

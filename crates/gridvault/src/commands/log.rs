@@ -110,6 +110,7 @@ fn describe(act: &Act) -> String {
             format!("expects {name} to back up every {}", humantime::format_duration(*every))
         }
         Act::Ordered(AdminCommand::DismissJob { key, .. }) => format!("dismissed the job {}", shown(key)),
+        Act::Ordered(AdminCommand::DismissLostJobs) => "dismissed the jobs that an abandonment has lost".into(),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -31,12 +31,22 @@ pub struct Args {
     #[arg(long, num_args = 2, value_names = ["TOKEN", "KEY"], action = clap::ArgAction::Set)]
     #[arg(conflicts_with_all = ["problems", "all", "json"])]
     dismiss: Vec<String>,
+    /// Accept that jobs may have been lost with an abandoned supernode. Check `--all` and `token list` first
+    // Off by default, since a lost job that has stopped is never named again. Turn it on once each has been checked
+    // (journal 2461).
+    #[arg(long, conflicts_with_all = ["problems", "all", "json", "dismiss"])]
+    dismiss_lost: bool,
     #[command(flatten)]
     domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
+    if args.dismiss_lost {
+        scope.unconfined.execute(AdminCommand::DismissLostJobs).await.context("cannot dismiss the lost jobs")?;
+        note("The jobs that are listed now count as all that there are");
+        return Ok(());
+    }
     let mut last_night = scope.unconfined.last_night().await.context("cannot list the jobs")?;
     last_night.jobs.retain(|job| scope.domain.is_none_or(|chosen| chosen == job.domain_number));
     if let [token, key] = &args.dismiss[..] {
@@ -52,6 +62,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         })?;
     }
     note(Vec::from_iter(last_night.counts().map(|(group, jobs)| format!("{jobs} {}", group.name()))).join(", "));
+    ensure!(
+        !last_night.lacks_jobs,
+        "it is unknown whether other jobs are overdue, since some that an abandoned supernode had have not arrived. If \
+         that lasts for minutes with a coordinator, they are lost: check `gridvault overdue --all` and `gridvault token \
+         list` against your own records, and then run `gridvault overdue --dismiss-lost`"
+    );
     if last_night.jobs.iter().all(|job| job.every_seconds.is_none()) {
         note("No token is expected to back up, so none can be overdue; see `gridvault token set --expect-every`");
     }

@@ -61,7 +61,12 @@ pub async fn run(client: &Client, Args { mut names, wait, command }: Args) -> an
 async fn until_whole(client: &Client, restarted: Option<&NodeStatus>, timeout: Duration) -> anyhow::Result<Status> {
     let began = Instant::now();
     loop {
-        let status = client.status().await?;
+        let mut status = client.status().await?;
+        if obstacle(&status, restarted).is_none() {
+            // A status comes from memory, and so counts a drive that has died since it was last read.
+            client.call_the_roll().await?;
+            status = client.status().await?;
+        }
         let Some(why) = obstacle(&status, restarted) else { return Ok(status) };
         ensure!(began.elapsed() < timeout, Error::Unavailable(format!("{why}; see `gridvault status`")));
         console::waiting(&why, began.elapsed());

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Health, NodeStatus, Obstacle, Status, SupernodeStatus};
+use gridvault_api::{Error, Health, Margin, NodeStatus, Obstacle, Status, SupernodeStatus};
 use gridvault_client::{Client, Options};
 use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
@@ -160,13 +160,11 @@ fn render(status: &Status, all: bool) -> String {
 }
 
 fn summary(status: &Status) -> Vec<Vec<String>> {
-    let Status { margin, collection, nodes, .. } = status;
+    let Status { collection, nodes, .. } = status;
     let up = || nodes.iter().filter(|node| node.up);
     let (used, capacity) = (up().map(|node| node.used_bytes).fold(0, u64::saturating_add), status.usable_bytes());
     let fullest = up().map(|node| percent(node.used_bytes, node.capacity_bytes)).max().unwrap_or(0);
     let [logical, compressed, stored] = [status.logical_bytes, status.compressed_bytes, status.stored_bytes].map(size);
-    let [may_lose, hosts, racks] = [(margin.nodes, "node"), (margin.hosts, "host"), (margin.racks, "rack")]
-        .map(|(number, thing)| count(number as usize, thing));
     let supernodes = count(status.supernodes.len(), "supernode");
     let blocks = count(status.blocks as usize, "block");
     let coordinator = status.coordinator.as_deref().unwrap_or("none");
@@ -177,7 +175,7 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     };
     let mut rows = vec![
         ("Health", headline(status)),
-        ("May lose", format!("{may_lose}, {hosts} or {racks}")),
+        ("May lose", margin(status)),
         ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
         ("Backups", format!("{logical}; {compressed} deduplicated and compressed ({blocks}); {stored} on disk")),
         (
@@ -187,6 +185,9 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         ("Garbage", format!("{waiting} waiting to be freed; garbage collection {round}")),
         ("Budget", format!("{}/s a node for repair, rebalancing and scrubbing", size(status.budget_bytes_per_second))),
     ];
+    if !status.margin_unknown {
+        rows.insert(2, ("", format!("at least {}, and still take new backups", words(status.write_margin))));
+    }
     let splitting = status.supernodes.iter().filter(|one| one.splitting).count() + status.planned.splits as usize;
     let moving = status.supernodes.iter().map(|one| one.moving_slots).sum::<u32>() + status.planned.moves;
     if splitting > 0 || moving > 0 {
@@ -212,6 +213,23 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
     }
     rows.into_iter().map(|(name, value)| vec![name.to_owned(), value]).collect()
+}
+
+fn words(Margin { nodes, hosts, racks }: Margin) -> String {
+    let [nodes, hosts, racks] =
+        [(nodes, "node"), (hosts, "host"), (racks, "rack")].map(|(number, thing)| count(number as usize, thing));
+    format!("{nodes}, {hosts} or {racks}")
+}
+
+fn margin(status: &Status) -> String {
+    match status.margin_unknown {
+        true if status.unconfirmed_blocks > 0 => {
+            "unknown: an interrupted write may have been acknowledged, and cannot be read; `gridvault gc` finds out"
+                .into()
+        }
+        true => "unknown, until the leaders have found that every block can be read".into(),
+        false => format!("at least {}, and still restore every backup", words(status.margin)),
+    }
 }
 
 /// Why repair is not running, if it is blocked or waiting.
@@ -388,6 +406,16 @@ mod tests {
             assert_eq!(shown.contains("no rack is set for 24 nodes"), is_warned, "{shown}");
             assert!(shown.contains("healthy"));
         }
+    }
+
+    #[test]
+    fn the_margin_is_said_for_restores_and_for_backups_or_else_to_be_unknown() {
+        let status = Status { margin: Margin { nodes: 3, hosts: 1, racks: 0 }, ..grid(12) };
+        let shown = render(&status, false);
+        assert!(shown.contains("at least 3 nodes, 1 host or 0 racks, and still restore"), "{shown}");
+        assert!(shown.contains("at least 0 nodes, 0 hosts or 0 racks, and still take new backups"), "{shown}");
+        let shown = render(&Status { margin_unknown: true, ..grid(12) }, false);
+        assert!(shown.contains("unknown") && !shown.contains("at least"), "{shown}");
     }
 
     #[test]

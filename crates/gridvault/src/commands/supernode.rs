@@ -74,7 +74,7 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
     };
     lines.push(format!("- {share}"));
     lines.push("- its part of the audit log".into());
-    lines.push("- any job or --expect-every that no log has any more, and its jobs beyond some 2,000 if the coordinator stops within minutes".into());
+    lines.push("- any job or --expect-every that no log has any more".into());
     if let Some(kept) = cost.tokens_kept {
         let yours = if cost.revokes_the_caller {
             ". Yours is lost; `gridvault token create --authority` makes another"

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{self as api, AdminCommand, Health, Key, NodeStatus, Root, Status};
-use gridvault_client::{Client, Error, Options, Progress, Wholeness};
+use gridvault_client::{Client, Error, Options, Progress, Substitute, Wholeness};
 use gridvault_directory::{Browser, Problem};
 use gridvault_protocol::QUORUM;
 
@@ -32,6 +32,10 @@ const LACKS_FILES: &str = "it lacks files that could not be read when it was mad
 /// A striped block is read from its own disk, so reading it does not show that its stripe has too few fragments.
 const STILL_READABLE: &str = "it can still be read, but needs blocks that count as lost and cannot be repaired; \
                               save it with `gridvault get` now, then heal or remove it";
+const HAS_A_SPARE: &str = "it restores in full from its spare, but its deltas have lost bases; so `sync` cannot copy it, \
+                           and the status stays unavailable until it is removed, or a second grid has healed it";
+const NEEDS_OTHERS: &str = "its deltas have lost bases, and it restores only while other versions have their content; \
+                            `get` it now, and give that data to `put --base-version`, which keeps a spare";
 const UNVOUCHED: &str = "it can be read, but the grid cannot tell whether enough disks hold it";
 
 type Broken<'a> = Vec<(&'a Root, String)>;
@@ -84,12 +88,27 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
         }
         Ok(_) => note(format_args!("{} is whole: read {}", named(root), pace(root.bytes, started.elapsed()))),
         Err(Error::Broken(why)) => {
-            print(format_args!("{}: {why}", named(root)))?;
+            let substitute = client.verify_with_substitutes(root, &Progress::default()).await;
+            let substitute = substitute.with_context(|| format!("cannot tell whether {} restores", named(root)))?;
+            if substitute == Some(Substitute::Spare) && !root.is_incomplete() {
+                note(format_args!("{}: {HAS_A_SPARE}", named(root)));
+                return Ok(());
+            }
+            print(format_args!("{}: {}", named(root), explain(why, substitute)))?;
             bail!("{} is not whole", named(root));
         }
         Err(error) => return Err(error).with_context(|| format!("cannot verify {}", named(root))),
     }
     Ok(())
+}
+
+/// What to say of a version that cannot be read by itself, for the reason `why`.
+fn explain(why: String, substitute: Option<Substitute>) -> String {
+    match substitute {
+        Some(Substitute::Spare) => HAS_A_SPARE.into(),
+        Some(Substitute::OtherVersions) => NEEDS_OTHERS.into(),
+        None => why,
+    }
 }
 
 /// Reads the whole backup and, for a directory, decodes its catalog too. Returns the files that the catalog lists as
@@ -334,7 +353,14 @@ fn subject(root: &Root) -> String {
 async fn check_all<'a>(client: &Client, roots: Vec<&'a Root>) -> (Broken<'a>, Unknown<'a>) {
     let bytes = roots.iter().map(|root| root.bytes).fold(0, u64::saturating_add);
     let (bar, progress) = (console::bar(Some(bytes)), &Progress::default());
-    let read = async |root: &'a Root| (root, client.verify_as_far_as_possible(root, progress).await);
+    let read = async |root: &'a Root| match client.verify_as_far_as_possible(root, progress).await {
+        // An operator deletes what is called broken, so a version that still restores must be told apart.
+        Err(Error::Broken(why)) => {
+            let substitute = client.verify_with_substitutes(root, &Progress::default()).await;
+            (root, substitute.and_then(|substitute| Err(Error::Broken(explain(why, substitute)))))
+        }
+        outcome => (root, outcome),
+    };
     let reading = stream::iter(roots).map(read).buffer_unordered(WALKED_AT_ONCE).collect::<Vec<_>>();
     let (mut readable, mut failed) = (Vec::new(), Vec::new());
     for (root, outcome) in console::showing(bar, |bar| bar.set_position(progress.done_bytes()), reading).await {

@@ -44,6 +44,7 @@ fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_lo
     grid.run("rm db --version 1").succeeds();
     lose(&grid, |file| Vec::from_iter((file.len() > 300_000).then_some(200_000)));
     gridvault("get db >/dev/null").exits(1);
+    assert!(!gridvault("verify db").exits(1).text().contains("restores"));
 
     for version in [2, 3] {
         let said = gridvault(&format!("put db dump --base-version {version}")).exits(1).stderr;
@@ -56,6 +57,14 @@ fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_lo
     grid.shell("gridvault gc --erase --timeout 5s; true").succeeds();
     gridvault("get db | cmp - dump").succeeds();
     assert_eq!(grid.versions("db"), [3]);
+    assert!(gridvault("verify db").succeeds().stderr.contains("from its spare"));
+    assert!(gridvault("verify").exits(1).text().contains("from its spare"));
+
+    // Another version is no spare, since retention may delete it.
+    gridvault("put db dump --whole").succeeds();
+    grid.run("rm db/.spare-of/3 --unfinished").succeeds();
+    gridvault("get db --version 3 | cmp - dump").succeeds();
+    assert!(gridvault("verify db --version 3").exits(1).text().contains("only while other versions"));
 }
 
 #[test]

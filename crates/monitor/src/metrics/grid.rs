@@ -29,11 +29,12 @@ fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
     let can_tell = !status.cannot_tell;
     let health = STATES.map(|(name, state)| (name, u64::from(can_tell && status.health == state)));
     let supernodes = STATES.map(|(name, state)| (name, status.supernodes.iter().filter(|it| can_tell && it.health == state).count() as u64));
-    let margin = [("nodes", status.margin.nodes.into()), ("hosts", status.margin.hosts.into()), ("racks", status.margin.racks.into())];
+    let [margin, write_margin] = [status.margin, status.write_margin].map(|it| [("nodes", it.nodes.into()), ("hosts", it.hosts.into()), ("racks", it.racks.into())]);
     out.gauges("gridvault_grid_health", "1 for the state that the grid is in, unless the coordinator cannot tell.", "state", health)?;
     out.flag("gridvault_grid_cannot_tell", "1 if the coordinator may be cut off, so that the other figures are only its view.", status.cannot_tell)?;
     out.gauges("gridvault_grid_supernodes", "Supernodes that are known to be in each state.", "state", supernodes)?;
-    out.gauges("gridvault_grid_margin", "How many more nodes, hosts or racks may be lost with every block still readable.", "of", margin)?;
+    out.gauges("gridvault_grid_margin", "At least so many more nodes, hosts or racks may be lost with every block still readable.", "of", margin)?;
+    out.gauges("gridvault_grid_write_margin", "At least so many more may be lost with new backups still being taken.", "of", write_margin)?;
     out.flag("gridvault_grid_writable", "1 if every supernode takes writes.", status.writable)?;
     out.gauge("gridvault_grid_doubtful_blocks", "Blocks that cannot be checked, because nodes do not reach each other.", status.doubtful_blocks)?;
     out.gauge("gridvault_grid_unconfirmed_blocks", "Blocks of interrupted writes that too few disks hold.", status.unconfirmed_blocks)?;
@@ -96,7 +97,7 @@ pub fn domains(out: &mut MetricWriter, domains: &[DomainFigures]) -> fmt::Result
 /// No label names a client or a key: there are thousands, and whoever may watch need not be one who may see them.
 #[rustfmt::skip]
 pub fn jobs(out: &mut MetricWriter, last_night: Option<&LastNight>) -> fmt::Result {
-    out.flag("gridvault_jobs_known", "1 if the backup jobs could be listed. Otherwise their metrics are absent.", last_night.is_some())?;
+    out.flag("gridvault_jobs_known", "1 if all backup jobs could be listed. Otherwise their metrics are absent or too low.", last_night.is_some_and(|it| !it.lacks_jobs))?;
     let Some(last_night) = last_night else { return Ok(()) };
     let by_domain = |group| {
         let mut counts = BTreeMap::<_, u64>::new();

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{
     chromium,
-    described::{ADMIN_TOKEN, TOKEN, serve},
+    described::{ADMIN_TOKEN, READER_TOKEN, TOKEN, serve},
     tab,
 };
 
@@ -121,4 +121,82 @@ async fn with_four_nodes_down_the_advice_is_to_start_them_and_not_to_forget_them
     let advice = advice.as_str().unwrap();
     assert!(advice.starts_with("4 nodes down") && advice.contains("unless one of them returns"), "{advice}");
     assert!(!advice.contains("forget"), "{advice}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_four_nodes_down_and_blocks_out_of_reach_the_first_advice_is_to_start_them() {
+    let script = "
+        amend(status => {
+            [status.health, status.lost_blocks] = ['unavailable', 7];
+            status.nodes[0].up = status.nodes[1].up = false;
+        });
+        byId('groups').firstElementChild.click();
+        await until(() => document.title.startsWith('Unavailable'));
+        return byId('fitness').querySelector('.faint').textContent;";
+    let advice = run(script).await;
+    assert!(advice.as_str().unwrap().starts_with("4 nodes down"), "{advice}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_has_never_been_used_shows_no_versions_of_other_tokens() {
+    let script = "
+        [...byId('jobs').querySelectorAll('button')].find(it => it.textContent === 'client-9007').click();
+        await until(() => !byId('versions').textContent.startsWith('Listing'));
+        return byId('versions').textContent;";
+    assert_eq!(run(script).await, "The grid has no version that this token has stored.");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_sees_one_domain_is_told_that_only_that_one_is_counted() {
+    let script = "
+        const shown = async token => {
+            byId('leave').click();
+            location.hash = `token=${token}`;
+            await until(() => !byId('night').hidden);
+            return byId('verdict').innerText;
+        };
+        window.fetch = async (address, options) => {
+            const reply = await plainFetch(address, options);
+            if (!address.startsWith('api/jobs')) return reply;
+            const night = await reply.json();
+            // The described default domain has one job in trouble.
+            if (night.expected < 100) night.counts.overdue = night.counts.failed = 0;
+            return new Response(JSON.stringify(night));
+        };
+        return [await shown('a-reader-of-the-default-domain'), await shown('the-token')];";
+    let shown = run(script).await;
+    let [reader, watcher] = [0, 1].map(|at| shown[at].as_str().unwrap());
+    assert!(reader.starts_with("No backup is overdue in the domain default"), "{reader}");
+    assert!(reader.contains("Other domains are not counted"), "{reader}");
+    assert!(watcher.starts_with("4 overdue") && !watcher.contains("domain"), "{watcher}");
+    let page = open("", READER_TOKEN, "page-of-one-domain.png").await;
+    assert!(page.contains("1 overdue, 1 failed in the domain default · Gridvault</title>"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grid_without_a_coordinator_is_not_called_healthy() {
+    let script = "
+        const { headline } = await import('./summary.js');
+        const healthy = { health: 'healthy', writable: true, nodes: [] };
+        return [null, 'one'].map(coordinator => headline({ ...healthy, coordinator }).slice(0, 2).join(' '));";
+    assert_eq!(run(script).await, json!(["warn No coordinator", "good Healthy"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_grid_view_gives_lower_bounds_for_reads_for_writes_and_for_the_time_left() {
+    let page = open("?grid", TOKEN, "page-of-margins.png").await;
+    let text = String::from_iter(page.split('<').filter_map(|part| Some(part.split_once('>')?.1)));
+    let margins = "2nodesor2hostsor2racksat once, and still read every backup2nodesor2hostsor1rackand still take new";
+    assert!(text.contains(margins) && text.contains("left, for at least 3 hours"), "{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_that_one_user_has_opened_stays_for_the_next() {
+    let script = "
+        byId('jobs').querySelector('button').click();
+        await until(() => byId('versions').querySelector('table, .empty') && byId('client').open);
+        location.hash = 'token=the-token';
+        await until(() => byId('find').hidden);
+        return [byId('client').open, document.body.textContent.includes('client-')];";
+    assert_eq!(run(script).await, json!([false, false]));
 }

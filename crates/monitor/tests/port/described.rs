@@ -4,8 +4,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Backup, DomainFigures, DomainUsage, Error, Flag, Grant, Health, Job, JobState, LastNight, ListRequest, Listing,
-    Margin, NodeStatus, Result, Role, Root, Run, Status, SupernodeStatus,
+    Backup, DomainFigures, DomainUsage, Error, Flag, Grant, Health, Job, JobState, Kind, LastNight, ListRequest,
+    Listing, Margin, NodeStatus, Result, Role, Root, Run, Serial, Series, Status, SupernodeStatus,
 };
 use gridvault_block::Domain;
 use gridvault_monitor::{Backups, Readings, Subject};
@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 pub const TOKEN: &str = "the-token";
 pub const ADMIN_TOKEN: &str = "the-administrator";
 pub const CLIENT_TOKEN: &str = "a-client-of-the-default-domain";
+pub const READER_TOKEN: &str = "a-reader-of-the-default-domain";
 /// Nodes choose their own names.
 pub const HOSTILE_NAME: &str = "<img src=x>\"\n";
 const TIB: u64 = 1 << 40;
@@ -78,7 +79,7 @@ impl Subject for Described {
     }
 
     async fn admit(&self, token: Option<&str>) -> Result<()> {
-        matches!(token, Some(TOKEN | ADMIN_TOKEN | CLIENT_TOKEN))
+        matches!(token, Some(TOKEN | ADMIN_TOKEN | CLIENT_TOKEN | READER_TOKEN))
             .then_some(())
             .ok_or(Error::Denied("that is not the token".into()))
     }
@@ -97,6 +98,7 @@ impl Subject for Described {
             health: Health::Degraded,
             writable: true,
             margin: Margin { nodes: 2, hosts: 2, racks: 2 },
+            write_margin: Margin { nodes: 2, hosts: 2, racks: 1 },
             crowding: Some(gridvault_api::Crowding { domain: "tenant-299".into(), percent: 45 }),
             blocks: 350_000_000_000,
             logical_bytes: 310_000 * TIB,
@@ -132,6 +134,19 @@ impl Subject for Described {
 
 fn job(number: u64) -> Job {
     let failure = (number % 4000 == 7).then(|| HOSTILE_NAME.to_owned());
+    if number == 9007 {
+        // It has never been used, and shares its domain and its prefix with others.
+        let (token, domain, every_seconds) = ("client-9007".into(), "tenant-225".into(), Some(10));
+        return Job {
+            token,
+            serial: Serial(9007),
+            domain,
+            every_seconds,
+            overdue: true,
+            domain_number: Domain(225),
+            ..Job::default()
+        };
+    }
     let key = if number == 3007 { "*/orders.sql" } else { "etc" };
     Job {
         token: format!("client-{number}"),
@@ -155,13 +170,14 @@ impl Backups for Described {
         let role = match token {
             Some(ADMIN_TOKEN) => Role::Admin,
             Some(CLIENT_TOKEN) => Role::Write,
+            Some(READER_TOKEN) => Role::Read,
             _ => Role::Watch,
         };
         Ok(Grant { role, ..Grant::founder() })
     }
 
     async fn last_night(&self) -> Result<LastNight> {
-        Ok(LastNight { time_ms: 0, jobs: (0..12_000).map(job).collect() })
+        Ok(LastNight { jobs: (0..12_000).map(job).collect(), ..LastNight::default() })
     }
 
     async fn domains(&self) -> Result<Vec<DomainFigures>> {
@@ -178,7 +194,8 @@ impl Backups for Described {
 
     async fn list(&self, _: Grant, request: ListRequest) -> Result<Listing> {
         let ends: &[_] = if request.for_one_key { &[""] } else { &["2027-01-01/orders.sql", "2027-01-09/crm.sql"] };
-        let roots = ends.iter().map(|end| format!("{}{end}", request.prefix).parse().map(Root::blank));
+        let root = |key| Root { series: Series::of(&key, Kind::Stream), ..Root::blank(key) };
+        let roots = ends.iter().map(|end| format!("{}{end}", request.prefix).parse().map(root));
         Ok(Listing { roots: roots.collect::<Result<_>>()?, ..Listing::default() })
     }
 }

@@ -79,7 +79,8 @@ impl AdminCommands<'_> {
             Ok(median_time_ms(&router.rpc, &router.coordinators, &peers).await?)
         });
         let kept = router.retries().run(|| self.kept_jobs());
-        let (now_ms, kept, mut tokens, domains) = try_join4(now_ms, kept, self.tokens(None), self.domains()).await?;
+        let (now_ms, (kept, lacks_jobs), mut tokens, domains) =
+            try_join4(now_ms, kept, self.tokens(None), self.domains()).await?;
         tokens.retain(|it| grant.readable().sees(it.grant.domain));
         tokens.retain(|it| grant.prefix.is_empty() || it.grant.serial == grant.serial);
         let map = router.map.current()?;
@@ -89,13 +90,15 @@ impl AdminCommands<'_> {
             let judge = Judge { now_ms, tokens: &tokens, expectations, domain_names, settings: &map.domains };
             judge.judge(kept.iter().flat_map(|it| &it.parts).map(|part| &**part))
         };
-        Ok(self.host.compute(judge).await)
+        Ok(LastNight { lacks_jobs, ..self.host.compute(judge).await })
     }
 
-    async fn kept_jobs(&self) -> Result<Vec<KeptJobs>> {
+    /// Also returns whether some may be missing.
+    async fn kept_jobs(&self) -> Result<(Vec<KeptJobs>, bool)> {
         let (map, asker) = (self.router.map.current()?, Asker::new(self.router, self.grant));
         let read = |leader| ReadJobs { leader, readable: Some(self.grant.readable()) };
         let asks = Vec::from_iter(map.supernodes.values().map(|supernode| asker.ask(&map, supernode, read)));
-        stream::iter(asks).buffer_unordered(SUPERNODES_AT_ONCE).try_collect().await
+        let kept = stream::iter(asks).buffer_unordered(SUPERNODES_AT_ONCE).try_collect().await?;
+        Ok((kept, !map.abandonments.lacking_jobs.is_empty()))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The time of ordinary reads says little: most come from a cache, and others rightly take seconds. So a job that is
 //! late only prompts a *test read*, of one page and from the device. Test reads go on for as long as each is slow, or
-//! fails. A busy disk that nothing else checks gets one now and then, since its writes say nothing of its reads.
+//! fails. A disk that nothing else checks gets one every few seconds, since its writes say nothing of its reads.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,8 +11,8 @@ use super::timeouts::{READ_ERRORS_EXPLAIN, SLOW_READ, SLOW_READS_LAST};
 /// The pause after a test read that was quick, and after one that was slow.
 const PAUSE_IF_QUICK: Duration = Duration::from_secs(10);
 const PAUSE_IF_SLOW: Duration = Duration::from_secs(1);
-/// A little longer than an idle disk waits between its own checks.
-const CHECK_AT_LEAST_EVERY: Duration = Duration::from_secs(65);
+/// For so long at most, a drive that fails every read still counts in the margin.
+const CHECK_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
 /// Read errors explain no slowness that has lasted this long without a break.
 const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
@@ -158,9 +158,9 @@ mod tests {
     const FINE: [Duration; 2] = [Duration::ZERO; 2];
 
     #[test]
-    fn a_disk_is_tested_only_if_it_is_late_and_then_seldom() {
-        assert_eq!(measure(0, QUIET, |_| TICK), (0, FINE));
-        assert_eq!(measure(1, QUIET, |_| TICK), (6, FINE));
+    fn a_disk_is_tested_every_five_seconds_and_no_more_often_if_it_is_late() {
+        assert_eq!(measure(0, QUIET, |_| TICK), (11, FINE));
+        assert_eq!(measure(1, QUIET, |_| TICK), (12, FINE));
     }
 
     #[test]

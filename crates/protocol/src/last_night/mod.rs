@@ -48,7 +48,7 @@ impl Judge<'_> {
             own.sort_by_key(Job::rank);
             jobs.extend(own.into_iter().take(MAX_JOBS_OF_A_TOKEN));
         }
-        LastNight { time_ms: self.now_ms, jobs }
+        LastNight { time_ms: self.now_ms, jobs, lacks_jobs: false }
     }
 
     fn joint_name(&self, part: &JobPart) -> Option<String> {

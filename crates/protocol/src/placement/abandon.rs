@@ -44,6 +44,8 @@ pub struct Remains {
     pub roots: LostRoots,
     pub tokens: Tokens,
     pub jobs: Vec<JobChange>,
+    /// Whether there was room for all of them.
+    pub has_all_jobs: bool,
 }
 
 impl Remains {
@@ -58,7 +60,10 @@ impl Remains {
                 roots.named.extend((bytes <= LostRoots::MAX_NAMED_BYTES).then(|| root.key.clone()));
             }
         }
-        Self { last, roots, tokens: state.tokens().clone(), jobs: state.roots().jobs.as_changes() }
+        let jobs = state.roots().jobs.as_changes();
+        let parts = jobs.iter().filter(|change| matches!(change, JobChange::Add(_))).count();
+        let has_all_jobs = parts == state.roots().jobs.parts().count();
+        Self { last, roots, tokens: state.tokens().clone(), jobs, has_all_jobs }
     }
 }
 
@@ -127,6 +132,7 @@ pub fn abandon(
     };
     abandonments.tokens = tokens.or(abandonments.tokens.take());
     abandonments.salvage(remains.map_or(&[], |it| &it.jobs));
+    abandonments.lacking_jobs.insert((old.prefix, old.term.life()));
     map.supernodes.insert(old.prefix, new);
     Ok(cost)
 }

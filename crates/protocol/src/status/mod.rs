@@ -12,12 +12,12 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, SupernodeStatus, Ungoverned};
+use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus, Ungoverned};
 
 pub use self::bulletin::{Bulletin, Outage};
 use self::{
     forecast::forecast,
-    safety::{doubtful_blocks, health, lost_blocks, margin},
+    safety::{doubtful_blocks, health, lost_blocks, margins},
 };
 use crate::{
     QUORUM, SLOTS,
@@ -61,12 +61,17 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
     let is_unreported = |one: &&Supernode| health_view.contents(one).is_none() || health_view.survey(one).is_none();
+    let (margins, writable) = (margins(map, &health_view), supernodes.iter().all(|supernode| supernode.writable));
+    let coordinator = coordinator(&reports).filter(|_| ungoverned.is_none());
     let mut status = Status {
         health,
         cannot_tell: false,
         settled,
-        writable: supernodes.iter().all(|supernode| supernode.writable),
-        margin: margin(map, &health_view),
+        writable,
+        margin: margins.reads,
+        // Only a coordinator can replace a peer.
+        write_margin: if writable && coordinator.is_some() { margins.writes } else { Margin::default() },
+        margin_unknown: margins.are_unknown,
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
@@ -103,7 +108,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         },
         scrubbed: surveys().map(|survey| Some(survey?.scrubbed)).min().flatten().unwrap_or_default(),
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
-        coordinator: coordinator(&reports).filter(|_| ungoverned.is_none()),
+        coordinator,
         ungoverned,
         crowding: bulletin.crowding,
         clock: ClockReading::of_grid(reports.values().copied()).map(Into::into),

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Health, Margin};
 
-use super::{bulletin::peers_up, total};
+use super::{bulletin::peers_up, takes_writes, total};
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
-    map::{Holder, Map, NodeInfo, Slot, Supernode},
-    placement::{HealthView, Holding},
-    report::{PossibleLoss, Spread, Survey},
+    map::{Holder, Map, Membership, NodeId, NodeInfo, Slot, Supernode},
+    placement::{HealthView, Keepers, may_hide_a_batch},
+    report::{DiskReport, PossibleLoss, Spread, Survey},
 };
 
 pub fn health(map: &Map, supernode: &Supernode, health_view: &HealthView) -> Health {
@@ -75,49 +75,66 @@ fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) 
     })
 }
 
-/// Whether a term's last batch may seem unreadable, and so be in no spread, only because a disk that is up has not
-/// answered the leader, or because holders that are down have not, and four slots are behind (R6). With fewer, a disk
-/// that would have the batch lacks it, so it was never acknowledged.
-fn hides_a_batch(supernode: &Supernode, health_view: &HealthView) -> bool {
-    let Some(Survey { unheard, unconfirmed_spreads, has_hidden_batch, undecided: true, .. }) =
-        health_view.survey(supernode)
-    else {
-        return false;
-    };
-    let behind = supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count();
-    let may_be_hidden = *has_hidden_batch || (unconfirmed_spreads.is_empty() && unheard.len() >= SLOTS - QUORUM);
-    !slots_alive(unheard, health_view).is_empty() || (may_be_hidden && behind > SLOTS - QUORUM)
+/// Lower bounds on how many nodes, hosts or racks could fail at once, in the worst case.
+#[derive(Default)]
+pub struct Margins {
+    /// With every block still readable.
+    pub reads: Margin,
+    /// With every supernode taking writes again after a failover, if it does now.
+    pub writes: Margin,
+    /// Some block may be unreadable, though none is known to be lost.
+    pub are_unknown: bool,
 }
 
-/// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
-pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
-    let is_unknown = |it: &Supernode| health_view.may_have_lost_blocks(map, it) || hides_a_batch(it, health_view);
-    if map.supernodes.values().any(is_unknown) {
-        return Margin::default();
+pub fn margins(map: &Map, health_view: &HealthView) -> Margins {
+    let all = || map.supernodes.values();
+    if all().any(|it| health_view.survey(it).is_some_and(|survey| survey.lost_blocks > 0)) {
+        return Margins::default();
     }
-    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| health_view.holdings(supernode)).collect();
-    // The worst case is to lose first the failure domains that hold the most fragments.
-    let losable = |domain: fn(&NodeInfo) -> &String| {
+    if all().any(|it| health_view.may_have_lost_blocks(map, it) || may_hide_a_batch(map, it, health_view)) {
+        return Margins { are_unknown: true, ..Margins::default() };
+    }
+    let holdings: Vec<_> = all().flat_map(|supernode| health_view.holdings(supernode)).collect();
+    // A write needs 12 nodes, and any node that has room can stand in.
+    let is_fit = |(holder, disk): &(Holder, &DiskReport)| {
+        takes_writes(disk)
+            && !health_view.unresponsive.contains(holder)
+            && map.nodes.get(&holder.node).is_some_and(|member| member.membership == Membership::Active)
+    };
+    let fit = BTreeSet::from_iter(health_view.working_disks().filter(is_fit).map(|(holder, _)| holder.node));
+    let fit = Vec::from_iter(fit.into_iter().map(|node| [node; 2]));
+    let among = |domain: fn(&NodeInfo) -> &String| {
         // Each domain goes by the id of its first node, since names are slow to compare.
         let (mut firsts, mut domains) = (BTreeMap::new(), IdMap::default());
         for (&node, member) in &map.nodes {
             domains.insert(node, *firsts.entry(domain(&member.info)).or_insert(node));
         }
-        let each = holdings.iter().map(|Holding { slots, needed }| {
-            let keepers = slots.iter().map(|keepers| keepers.each_ref().map(|node| domains.get(node)));
-            let distinct = keepers.flat_map(|[one, other]| [one, other.filter(|_| other != one)]);
-            let mut holding: Vec<_> = distinct.flatten().collect();
-            holding.sort_unstable();
-            let mut held: Vec<_> = holding.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
-            held.sort_unstable();
-            let mut left = slots.len();
-            let survives = |lost: &&usize| {
-                left = left.saturating_sub(**lost);
-                left >= *needed
-            };
-            held.iter().rev().take_while(survives).count() as u32
-        });
-        each.min().unwrap_or(0)
+        // Only nine peers can end a term, whatever the parity.
+        let each = holdings.iter().map(|it| losable(&it.slots, &domains, [it.needed, QUORUM]));
+        let [reads, failovers] = each.reduce(|[a, b], [c, d]| [a.min(c), b.min(d)]).unwrap_or_default();
+        let [stand_ins] = losable(&fit, &domains, [SLOTS]);
+        [reads, failovers.min(stand_ins)]
     };
-    Margin { nodes: losable(|info| &info.name), hosts: losable(|info| &info.host), racks: losable(|info| &info.rack) }
+    let [nodes, hosts, racks] = [among(|info| &info.name), among(|info| &info.host), among(|info| &info.rack)];
+    let [reads, writes] = [0, 1].map(|at| Margin { nodes: nodes[at], hosts: hosts[at], racks: racks[at] });
+    Margins { reads, writes, are_unknown: false }
+}
+
+/// For each number of slots that is `needed`, how many failure domains can be lost with so many left. The worst case is to
+/// lose first the domains that hold the most.
+fn losable<const N: usize>(slots: &[Keepers], domains: &IdMap<NodeId, NodeId>, needed: [usize; N]) -> [u32; N] {
+    let keepers = slots.iter().map(|keepers| keepers.each_ref().map(|node| domains.get(node)));
+    let distinct = keepers.flat_map(|[one, other]| [one, other.filter(|_| other != one)]);
+    let mut holding: Vec<_> = distinct.flatten().collect();
+    holding.sort_unstable();
+    let mut held: Vec<_> = holding.chunk_by(|one, next| one == next).map(<[_]>::len).collect();
+    held.sort_unstable();
+    needed.map(|needed| {
+        let mut left = slots.len();
+        let survives = |lost: &&usize| {
+            left = left.saturating_sub(**lost);
+            left >= needed
+        };
+        held.iter().rev().take_while(survives).count() as u32
+    })
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use gridvault_api::{AdminCommand, Answer, Health, Pace, QueryIntent, Root};
 use gridvault_block::{Address, Compressed};
 use gridvault_sim::{DiskFault, Hardware, Leg, Past, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::Fill;
+use gridvault_wire::peer::{Append, Fill};
 
 use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, write};
 
@@ -104,14 +104,60 @@ fn r6_there_is_no_margin_while_dead_and_rolled_back_disks_hide_a_last_batch() {
 }
 
 #[test]
+fn r6_there_is_no_margin_once_stand_ins_have_joined_or_four_disks_that_answer_lack_an_acknowledged_batch() {
+    for dead in 0..=2 {
+        let grid = SimGrid::new(7, Shape { nodes: 16, ..Shape::default() });
+        grid.expect_losses(true);
+        grid.wait(Duration::from_secs(5));
+        let (peers, data) = (grid.peers(), grid.data(500));
+        let (block, past) = (leaf(&data, Compressed::raw(data.clone())), grid.snapshot(&peers[dead..4]));
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        write(&grid, &peers[11], &block).unwrap();
+        grid.strike(&peers[..4], ProcessFault::Kill);
+        grid.roll_back(past);
+        grid.revive(&[&peers[dead..4], &grid.coordinators()].concat());
+        for turn in 0..2 {
+            grid.wait(A_MINUTE);
+            let status = grid.status();
+            assert!(status.writable && read(&grid, &peers[11], block.address).is_err());
+            assert_eq!(status.margin.nodes, 0, "{dead} dead, turn {turn}");
+            // The next coordinator and the next term have seen no disk restart.
+            grid.strike(&[&grid.coordinators(), &peers[10..11]].concat(), ProcessFault::Kill);
+            grid.revive(&[&grid.coordinators(), &peers[10..11]].concat());
+        }
+        grid.revive(&peers[..dead]);
+        if dead == 0 {
+            grid.collect();
+        }
+        assert_eq!(grid.settle().margin.nodes, 3, "{dead} dead");
+    }
+}
+
+#[test]
 fn r6_a_batch_that_was_never_acknowledged_takes_nothing_from_the_margin_of_a_read_only_term() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    grid.wait(Duration::from_secs(5));
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let (block, lacking) = (leaf(&data, Compressed::raw(data.clone())), peers[7..].to_vec());
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.hold(Leg::Request, move |to, _: Append| lacking.iter().any(|node| node == to));
+    assert!(write(&grid, &peers[0], &block).is_err());
+    grid.strike(&peers[11..], ProcessFault::Kill);
+    grid.revive(&grid.coordinators());
+    grid.wait(A_MINUTE);
+    let status = grid.status();
+    assert_eq!((status.health, status.lost_blocks, status.margin.nodes), (Health::Degraded, 0, 2));
+}
+
+#[test]
+fn r6_after_a_blackout_a_batch_that_five_disks_lack_leaves_the_margin_unknown_since_they_may_be_old_copies() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let data = grid.data(500);
     let peers = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 5);
     grid.strike(&peers[11..], ProcessFault::Kill);
     grid.wait(A_MINUTE);
     let status = grid.status();
-    assert_eq!((status.health, status.lost_blocks, status.margin.nodes), (Health::Degraded, 0, 2));
+    assert_eq!((status.health, status.lost_blocks, status.margin_unknown), (Health::Degraded, 0, true));
 }
 
 #[test]

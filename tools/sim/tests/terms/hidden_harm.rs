@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health};
-use gridvault_sim::{DiskFault, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
 use crate::scrubs::grid_with_a_backup;
@@ -25,6 +25,21 @@ fn a_drive_that_answers_no_read_leaves_the_margin_and_is_named_until_it_does() {
         grid.back_up("tuesday", &grid.data(20_000));
         grid.calm();
         assert_eq!(grid.settle().margin.nodes, 3);
+    }
+}
+
+#[test]
+fn a_drive_that_answers_no_read_leaves_the_margin_within_seconds_though_nothing_reads_it() {
+    for has_a_coordinator in [true, false] {
+        let (grid, peers) = grid_with_a_backup(1, 12);
+        grid.strike(
+            &Vec::from_iter(grid.coordinators().into_iter().filter(|_| !has_a_coordinator)),
+            ProcessFault::Kill,
+        );
+        grid.wait(Duration::from_secs(2));
+        grid.inject_disk_fault(&peers[1..2], DiskFault::Unreadable(1.0));
+        grid.wait(Duration::from_secs(6));
+        assert_eq!(grid.status().margin.nodes, 2, "with a coordinator: {has_a_coordinator}");
     }
 }
 

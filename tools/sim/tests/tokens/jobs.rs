@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    Act, AdminCommand, AdminReply, Deletion, Error, Grant, Job, JobReport, Key, NewToken, Role, Version,
+    Act, AdminCommand, AdminReply, Deletion, Error, Grant, Job, JobReport, Key, LastNight, NewToken, Role, Version,
 };
-use gridvault_sim::{ProcessFault, Shape, SimGrid};
+use gridvault_protocol::prefix::Prefix;
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::jobs::ChangeJob;
 
 use super::{
     READ_LOG, new_token, order,
@@ -143,14 +145,14 @@ fn a_job_and_its_schedule_outlast_the_abandonment_of_their_supernode() {
     ["dump", "etc"].iter().for_each(|key| drop(put(&grid, &acme, key)));
     grid.destroy(&grid.peers()[..6]);
     grid.wait(EVERY);
-    grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
+    grid.abandon(Prefix::ALL).unwrap();
     grid.wait(EVERY);
     put(&grid, &acme, "etc");
     assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()), "acme dump Failed overdue, acme etc Done");
 }
 
-#[test]
-fn more_jobs_than_the_map_has_room_for_outlast_an_abandonment() {
+/// A grid with more jobs than its map has room for, whose supernode has lost six disks.
+fn stopped_with_240_jobs() -> SimGrid {
     let grid = SimGrid::new(7, Shape { nodes: 19, ..Shape::default() });
     for number in 0..8 {
         let client = tenant(&grid, &format!("client-{number}"), Role::Append);
@@ -158,7 +160,44 @@ fn more_jobs_than_the_map_has_room_for_outlast_an_abandonment() {
     }
     grid.destroy(&grid.peers()[..6]);
     grid.wait(EVERY);
-    grid.abandon(gridvault_protocol::prefix::Prefix::ALL).unwrap();
+    grid
+}
+
+fn last_night(grid: &SimGrid) -> LastNight {
+    let reply = super::order_at(grid, &grid.peers()[0], &Grant::founder(), AdminCommand::ListJobs);
+    let Ok(AdminReply::Jobs(last_night)) = reply else { panic!("{reply:?}") };
+    last_night
+}
+
+#[test]
+fn more_jobs_than_the_map_has_room_for_outlast_an_abandonment() {
+    let grid = stopped_with_240_jobs();
+    grid.abandon(Prefix::ALL).unwrap();
     grid.wait(EVERY);
     assert_eq!(jobs_at(&grid, &grid.peers()[0], &Grant::founder()).matches("k Failed").count(), 240);
+}
+
+#[test]
+fn jobs_are_unknown_until_the_next_coordinator_has_handed_them_over_or_else_until_they_are_dismissed() {
+    for loses_the_registry in [false, true] {
+        let grid = stopped_with_240_jobs();
+        grid.hold(Leg::Request, |_, _: ChangeJob| true);
+        grid.abandon(Prefix::ALL).unwrap();
+        grid.wait(Duration::from_secs(5));
+        let early = last_night(&grid);
+        assert!(early.lacks_jobs && early.jobs.len() < 240);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
+        if loses_the_registry {
+            grid.lose_and_rebuild_registry();
+        }
+        grid.let_go();
+        grid.revive(&grid.coordinators());
+        grid.wait(EVERY);
+        let late = last_night(&grid);
+        assert_eq!(late.jobs.len() == 240, !loses_the_registry);
+        assert_eq!(late.lacks_jobs, loses_the_registry);
+        grid.execute(AdminCommand::DismissLostJobs);
+        grid.wait(Duration::from_secs(1));
+        assert!(!last_night(&grid).lacks_jobs);
+    }
 }

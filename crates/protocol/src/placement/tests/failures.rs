@@ -549,6 +549,18 @@ fn r20_three_previous_owners_keep_a_slow_owner_in_its_slot_unless_they_are_super
 }
 
 #[test]
+fn a_host_may_fail_with_backups_going_on_only_if_twelve_nodes_and_a_coordinator_are_left() {
+    for (hosts, coordinator, may_lose) in [(4, Some("c1"), 0), (5, Some("c1"), 1), (5, None, 0)] {
+        let on_a_host = |(number, mut node): (u64, NodeReport)| {
+            (node.info.host, node.coordinator) = (format!("h{}", number / 3), coordinator.map(Into::into));
+            node
+        };
+        let status = Grid::new((0..).zip(alike(0..3 * hosts)).map(on_a_host)).status();
+        assert_eq!((status.margin.hosts, status.write_margin.hosts), (1, may_lose), "{hosts} hosts");
+    }
+}
+
+#[test]
 fn an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it() {
     for (is_unproven, margin) in [(false, 1), (true, 0)] {
         let mut grid = Grid::new(alike(0..12));
@@ -563,7 +575,7 @@ fn an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it() {
         now[old].unproven = is_unproven;
         let unheard = vec![(one as u8, slots[one].owner), (other as u8, slots[other].owner), (wiped as u8, gone)];
         let survey = first_survey(&mut grid);
-        (survey.undecided, survey.unheard) = (true, unheard);
+        (survey.undecided, survey.has_short_batch, survey.unheard) = (true, true, unheard);
         assert_eq!(grid.status().margin.nodes, margin);
     }
 }
