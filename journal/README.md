@@ -87,6 +87,9 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 2000 [A backup that began while every supernode was down](2000-no-way-round.md)
 - 2010 [Failed reads make a disk seem slow](2010-failed-reads-make-a-disk-seem-slow.md)
 - 2250 [The map gets a plain layout](2250-the-map-gets-a-plain-layout.md)
+- 3400 [The log holds decisions, and not requests](3400-the-log-holds-decisions.md)
+- 3401 [Old formats leave the disks by a checkpoint, and not at the mount](3401-old-formats-leave-by-a-checkpoint.md)
+- 3402 [A root stores its series](3402-a-root-stores-its-series.md)
 
 ## Garbage collection, repair and expansion
 

@@ -305,7 +305,10 @@ class Grid:
             self.gather_run(disk.read(f"{chain}/run-{run['id']}"), run["directory_offset"])
         for record in (record for manifest in manifests for record in manifest["records"]):
             match record:
-                case "Root" | "Root11" | "Root10" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
+                case "Root", {"effects": effects}:
+                    for root in (root for effect, root in effects if effect == "Put"):
+                        self.note_root(root, *(root[field] for field in Root._fields[:-2]))
+                case "Root11" | "Root10" | "UntypedRoot", {"request": {"key": key, "retain": {"receipt": top} as kept}, "stamp": stamp}:
                     dated = kept.get("facts", {}).get("origin") or stamp
                     self.note_root(kept, key, dated["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"])
                 case "Block" | "Healed", {"address": address, "location": location} as block:

@@ -41,6 +41,6 @@ pub async fn write_carried(
             return Err(Error::Unavailable("the gateway's receipts are for other blocks".into()));
         }
     }
-    request.retain.iter_mut().for_each(|retention| fill_in(&mut retention.receipt, &written));
+    request.retention_mut().into_iter().for_each(|retention| fill_in(&mut retention.receipt, &written));
     Ok(())
 }

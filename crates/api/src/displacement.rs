@@ -8,7 +8,7 @@ use crate::{Error, Key, MAX_WRITE_BYTES, Result, Root, Version, VersionId};
 
 /// The most versions that one [`Displacement`] deletes.
 pub const MAX_DISPLACED: usize = 1000;
-/// The most successors that go into a log with it.
+/// The most successors that its key's leader looks for.
 pub const MAX_SUCCESSORS: usize = 1000;
 /// More than a name takes in a request, besides its key.
 const NAME_BYTES: usize = 64;
@@ -22,6 +22,9 @@ pub struct VersionName {
 
 /// Deletes versions of a request's key, unless one of their successors is gone. Then nothing is deleted, and the reply is
 /// [`Error::Conflict`]. All are versions of the caller's own domain.
+///
+/// It is [`Error::Denied`] if it would delete a delete marker and leave an older object on top, unless it
+/// [`is_copied`](Self::is_copied) and has that object among its `successors`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Displacement {
     /// In the order of their numbers. Those that are gone already are passed over.
@@ -31,7 +34,8 @@ pub struct Displacement {
     /// The versions are copies, and go because their originals have been deleted. Their tombstones are then those of
     /// originals, and do not keep that grid from copying them again, should it get them back.
     pub is_copied: bool,
-    /// Any further successors. The gateway has their leaders look for them, so they reach no log.
+    /// Any further successors. The gateway has their leaders look for them, so they do not reach that of
+    /// the request.
     #[serde(skip)]
     pub successors_elsewhere: Vec<(Key, VersionName)>,
     /// Versions of other keys that go for the same successors. Each key is a deletion by itself, so after an error some may
@@ -112,8 +116,8 @@ impl Displacement {
         Ok(())
     }
 
-    /// What it takes in a log, roughly.
-    pub fn logged_bytes(&self) -> usize {
+    /// What it counts as, towards quotas.
+    pub fn charged_bytes(&self) -> usize {
         (self.versions.len() + self.successors.len()) * size_of::<VersionName>()
     }
 }

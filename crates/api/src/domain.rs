@@ -131,7 +131,7 @@ impl DomainSettings {
 
     /// The lock that the domain demands for the version that `request` makes, if that is a backup.
     pub fn lock_of(&self, request: &RootRequest) -> Option<Duration> {
-        let retention = request.retain.as_ref()?;
+        let retention = request.retention()?;
         let is_backup = !retention.is_unfinished() && retention.facts.kind != Kind::DeleteMarker;
         self.lock_for.filter(|_| is_backup && !request.key.is_reserved())
     }
@@ -140,7 +140,7 @@ impl DomainSettings {
     /// buckets are no backups: without them, nothing that S3 had stored could be deleted, or kept.
     pub fn refuses_as_plain(&self, request: &RootRequest) -> bool {
         self.requires_secret
-            && request.retain.as_ref().is_some_and(|it| it.facts.is_plain_version())
+            && request.retention().is_some_and(|it| it.facts.is_plain_version())
             && !request.only_hides_or_configures()
     }
 
@@ -296,7 +296,7 @@ impl RootRequest {
     /// Whether all that it stores is a delete marker, or a bucket's settings.
     pub fn only_hides_or_configures(&self) -> bool {
         let configures = self.key.configured_bucket().is_some();
-        let retention = self.retain.as_ref().filter(|it| it.receipt.subtree.bytes == 0);
+        let retention = self.retention().filter(|it| it.receipt.subtree.bytes == 0);
         retention.is_some_and(|it| configures || it.facts.kind == Kind::DeleteMarker)
     }
 }

@@ -21,6 +21,7 @@ mod facts;
 mod jobs;
 pub mod marks;
 pub mod plain;
+mod request;
 mod root;
 mod series;
 mod status;
@@ -47,10 +48,12 @@ pub use domain::{
 pub use error::{Error, Result};
 pub use facts::{Completeness, Doubt, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use jobs::{Backup, Expectation, Flag, Group, Job, JobReport, JobState, LastNight, Run};
+pub use request::{
+    Action, Amendment, Condition, Deletion, Neighbours, RequestId, Retention, RootRequest, RootTicket, Until,
+};
 pub use root::{
-    Amendment, BUCKET_KEYS, Behind, Condition, Deletion, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES,
-    MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, Neighbours, RESERVED_KEYS, RequestId, Retention, Root,
-    RootRequest, RootTicket, Shelf, Until, Version, is_under, rfc3339,
+    BUCKET_KEYS, Behind, Key, LAST_TIME_MS, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES,
+    MAX_METADATA_BYTES, RESERVED_KEYS, Root, Shelf, Version, is_under, rfc3339,
 };
 pub use series::Series;
 pub use status::{

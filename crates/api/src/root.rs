@@ -1,5 +1,5 @@
 //! Roots: the named, versioned references that keep a backup's tree of blocks from garbage collection. Also the
-//! requests that create, delete, lock and list them.
+//! requests that list them.
 
 use std::{
     collections::BTreeSet,
@@ -10,12 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
+use gridvault_block::{Address, Domain, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Completeness, Day, Digests, Displacement, Error, Facts, Kind, Serial, Series, SignedTime, VersionId, marks,
-};
+use crate::{Completeness, Day, Digests, Error, Facts, Kind, Serial, Series, VersionId, marks};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The limit on a root's metadata, and also on its annotation.
@@ -125,12 +123,12 @@ pub struct Root {
     /// When the root was accepted, in milliseconds since 1970: for a copy, by its first grid. Use it to compare different
     /// keys only: the versions of one key go by [`Root::order`], whatever the clocks say.
     pub time_ms: u64,
-    /// When the backup began by the grid's clocks, if its writer proved that with a [`SignedTime`]. Otherwise `time_ms`.
+    /// When the backup began by the grid's clocks, if its writer proved that with a [`crate::SignedTime`]. Otherwise `time_ms`.
     pub began_ms: u64,
     pub facts: Facts,
     /// Opaque bytes from the writer, such as how to restore the backup. They can never be changed.
     pub metadata: Bytes,
-    /// Opaque bytes that an [`Amendment`] can set later, such as S3's tags. No restore depends on them.
+    /// Opaque bytes that an [`crate::Amendment`] can set later, such as S3's tags. No restore depends on them.
     pub annotation: Bytes,
     /// The domain of the tree's blocks. Only an administrator sees roots of other domains than its own.
     pub domain: Domain,
@@ -142,7 +140,7 @@ pub struct Root {
     pub by_append: bool,
     /// Nobody can delete the version before this time, in milliseconds since 1970. Zero if it has never been locked.
     pub locked_until_ms: u64,
-    /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
+    /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`crate::Amendment`].
     pub held_until_ms: u64,
     /// Whether the hold was set in this grid, and not copied from another. A sync never shortens such a hold.
     pub has_own_hold: bool,
@@ -292,289 +290,6 @@ pub const LAST_TIME_MS: u64 = 253_402_300_799_000;
 /// Formats a time in milliseconds since 1970, rounded down to a second.
 pub fn rfc3339(time_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_TIME_MS))).to_string()
-}
-
-/// The idempotency key of a root request. The client draws it at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId(pub [u8; 16]);
-
-/// Creates a version of a key (`retain`), deletes versions, or does both atomically. It can also lock or amend a
-/// version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootRequest {
-    /// Every retry repeats `id` and `epoch`. The grid remembers the id until that epoch expires (R14).
-    pub id: RequestId,
-    /// The grid's epoch just before the first attempt.
-    pub epoch: Epoch,
-    pub key: Key,
-    pub retain: Option<Retention>,
-    pub delete: Option<Deletion>,
-    /// A request with this does nothing else.
-    pub displace: Option<Box<Displacement>>,
-    /// A precondition, checked when the request is applied. If it fails, nothing is done and the reply is
-    /// [`Error::Conflict`].
-    pub only_if: Option<Condition>,
-    pub lock: Option<Lock>,
-    /// The end of the hold on the new version, or 0 for none. [`crate::Grant::longest_lock`] limits holds as well as
-    /// locks.
-    pub held_until_ms: u64,
-    /// An administrator may amend any version, and a `copy` token a copy, if that shortens no hold.
-    /// The request must then do nothing else. But an amendment that only lifts a
-    /// version's hold may come with the deletion of `Only` that version, and then both happen or neither.
-    pub amend: Option<Amendment>,
-    /// The answer that the grid has already decided on. No client can set this. See [`Self::doom`].
-    pub refusal: Option<Box<Error>>,
-    /// A further precondition: that this ticket is still valid. It is judged before the request is logged, and is no part
-    /// of the log, so a message between nodes carries it separately.
-    #[serde(skip)]
-    pub ticket: Option<RootTicket>,
-}
-
-/// See [`crate::BlockApi::ticket`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootTicket(pub u64);
-
-impl RootRequest {
-    /// A request that does nothing, for the caller to fill in.
-    pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
-        Self {
-            id,
-            epoch,
-            key,
-            retain: None,
-            delete: None,
-            displace: None,
-            only_if: None,
-            lock: None,
-            held_until_ms: 0,
-            amend: None,
-            refusal: None,
-            ticket: None,
-        }
-    }
-
-    /// Has the leader refuse it. The grid answers all requests of one id alike (R2), so it then gets the answer of an earlier
-    /// attempt, or else every later one is refused for the same reason.
-    pub fn doom(&mut self, why: Error) {
-        self.refusal.get_or_insert(why.into());
-        // A refusal for an expired receipt would not be remembered, and another attempt may have a newer receipt.
-        self.retain.iter_mut().for_each(|retention| retention.receipt.epoch = self.epoch);
-    }
-
-    /// Whether it deletes versions, or writes one for which S3 would hide or overlook them. A copy may hide,
-    /// as its original did.
-    pub fn displaces_versions(&self) -> bool {
-        let hides = self.retain.as_ref().is_some_and(|retention| match retention.facts.kind {
-            _ if retention.facts.origin.is_some() => false,
-            Kind::DeleteMarker => true,
-            Kind::NullObject => self.only_if != Some(Condition::Absent),
-            Kind::Stream | Kind::Directory | Kind::Object => false,
-        });
-        hides || self.displace.is_some() || matches!(self.delete, Some(Deletion::Only(_) | Deletion::Through(_)))
-    }
-
-    /// The id of the version that this request makes, if `token` sends it. A writer knows it before it sends.
-    pub fn version_id(&self, token: Serial) -> VersionId {
-        let parts = [&self.id.0[..], &self.epoch.0.to_le_bytes(), &token.0.to_le_bytes(), self.key.0.as_bytes()];
-        VersionId::from_parts("gridvault version id", &parts)
-    }
-
-    /// The total length of the fields that have no fixed size.
-    pub fn variable_bytes(&self) -> usize {
-        let retained = self.retain.as_ref().map_or(0, |it| it.metadata_bytes() + it.annotation.len());
-        let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
-        self.key.0.len() + retained + amended + self.displace.as_ref().map_or(0, |it| it.logged_bytes())
-    }
-}
-
-/// Changes a version's annotation and its hold, but never its tree, its metadata or its lock. Each change is logged.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amendment {
-    pub version: Version,
-    /// The expected current annotation (compare-and-swap). If the version has another, the reply is
-    /// [`Error::Conflict`].
-    pub was: Bytes,
-    /// The expected current hold, if the amendment depends on it.
-    pub was_held_until_ms: Option<u64>,
-    pub annotation: Bytes,
-    /// See [`Root::held_until_ms`].
-    pub held_until_ms: u64,
-    /// It passes on what another grid has. If it would shorten a version's [own hold](Root::has_own_hold), the reply is
-    /// [`Error::Conflict`].
-    pub is_copied: bool,
-    /// Sets [`Facts::is_disowned`] in a copy, for good.
-    pub disowns: bool,
-    /// Clears [`Facts::awaits_source`].
-    pub vouches: bool,
-}
-
-impl Amendment {
-    /// Sets the hold on a version, or with 0 lifts it, and keeps its annotation.
-    pub fn hold(root: &Root, held_until_ms: u64) -> Self {
-        let (was, annotation) = (root.annotation.clone(), root.annotation.clone());
-        Self {
-            version: root.version,
-            was,
-            was_held_until_ms: None,
-            annotation,
-            held_until_ms,
-            is_copied: false,
-            disowns: false,
-            vouches: false,
-        }
-    }
-}
-
-/// A precondition on a key's newest live version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    Absent,
-    Newest(Version),
-    /// Like `Newest`, and `version` is live too, with an annotation that has this BLAKE3 hash. An amendment makes no new
-    /// version, so whoever carries an annotation over to one needs this in order not to undo it.
-    Annotated {
-        newest: Version,
-        version: Version,
-        hash: [u8; 32],
-    },
-}
-
-impl Condition {
-    /// The condition that the newest version is still `newest`, as an earlier lookup found it.
-    pub fn still(newest: Option<Version>) -> Self {
-        newest.map_or(Self::Absent, Self::Newest)
-    }
-
-    /// The condition that the newest version is still `newest`, and that `root` has not been deleted or annotated anew.
-    pub fn still_with(newest: Version, root: &Root) -> Self {
-        Self::Annotated { newest, version: root.version, hash: blake3::hash(&root.annotation).into() }
-    }
-
-    /// `look_up` finds a live version of the key, or for `None` the newest.
-    pub fn holds<'a>(self, look_up: impl Fn(Option<Version>) -> Option<&'a Root>) -> bool {
-        let newest = look_up(None).map(|root| root.version);
-        match self {
-            Self::Absent | Self::Newest(_) => self == Self::still(newest),
-            Self::Annotated { version, .. } => {
-                newest.zip(look_up(Some(version))).is_some_and(|(newest, root)| self == Self::still_with(newest, root))
-            }
-        }
-    }
-}
-
-/// The tree that a root request keeps as a new version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Retention {
-    /// The receipt for the top block of the tree.
-    pub receipt: Receipt,
-    pub facts: Facts,
-    /// It must lie under the token's prefix. `None` for [`Series::of`] the key.
-    pub series: Option<Series>,
-    /// Opaque bytes that are returned with the root.
-    pub metadata: Bytes,
-    /// What [`crate::BlockApi::time`] told this token about this key when the backup began.
-    pub began: Option<SignedTime>,
-    /// The salt of the tree, which must be one of the domain's. `None` for the domain's own.
-    pub salt: Option<Salt>,
-    /// Only a copy may come with one.
-    pub annotation: Bytes,
-    /// It counts only for a copy.
-    pub neighbours: Neighbours,
-}
-
-/// The versions of this grid between which a copy stands in its source. They place it, whatever the dates say.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Neighbours {
-    /// Each is 0 if there is none.
-    pub older: Version,
-    pub newer: Version,
-}
-
-impl Retention {
-    /// A complete stream without metadata.
-    pub fn of(receipt: Receipt) -> Self {
-        Self {
-            receipt,
-            facts: Facts::default(),
-            series: None,
-            metadata: Bytes::new(),
-            began: None,
-            salt: None,
-            annotation: Bytes::new(),
-            neighbours: Neighbours::default(),
-        }
-    }
-
-    pub fn is_unfinished(&self) -> bool {
-        self.facts.completeness == Completeness::Unfinished
-    }
-
-    /// What a writer means who states no facts, and may have put marks into the metadata.
-    pub fn from_marks(receipt: Receipt, marked: Bytes) -> Self {
-        let (facts, metadata) = marks::unmark(marked);
-        Self { facts, metadata, ..Self::of(receipt) }
-    }
-
-    /// The length that [`MAX_METADATA_BYTES`] limits.
-    pub fn metadata_bytes(&self) -> usize {
-        marks::marked_bytes(&self.facts, &self.metadata)
-    }
-}
-
-/// A retention lock. While it lasts, a request that would delete its version is refused as a whole, whoever sends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lock {
-    /// The version to lock, or `None` for the version that the request creates. A request that names a version does
-    /// nothing else, returns that version, and is refused if it would shorten the lock.
-    pub version: Option<Version>,
-    pub until: Until,
-}
-
-/// When a lock ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Until {
-    /// This long from now, by the grid's clocks rather than the client's.
-    After(Duration),
-    /// In milliseconds since 1970.
-    At { time_ms: u64 },
-}
-
-impl Until {
-    pub fn end_ms(self, now_ms: u64) -> u64 {
-        match self {
-            Self::After(length) => now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX)),
-            Self::At { time_ms } => time_ms,
-        }
-    }
-}
-
-/// The versions to delete. The client names versions that it has seen, so a delayed request cannot delete a newer
-/// backup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Deletion {
-    Only(Version),
-    /// That version, those with lower numbers, and the copies that are older than it.
-    Through(Version),
-    /// The unfinished root with this number. Its own token may delete it, whatever its role.
-    Unfinished(Version),
-}
-
-impl Deletion {
-    /// The deletion of this root alone.
-    pub fn of(root: &Root) -> Self {
-        match root.facts.completeness {
-            Completeness::Unfinished => Self::Unfinished(root.version),
-            Completeness::Complete | Completeness::Incomplete => Self::Only(root.version),
-        }
-    }
-
-    pub fn names(self, version: Version) -> bool {
-        match self {
-            Self::Only(only) => version == only,
-            Self::Through(highest) => version <= highest,
-            Self::Unfinished(_) => false,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duratio
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Answer, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing,
-    Lock, NewBlock, QueryIntent, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version,
+    self as api, Action, Answer, Condition, Deletion, Displacement, Gateway, GridTime, Key, ListRequest, Listing,
+    NewBlock, QueryIntent, RequestId, Retention, Root, RootRequest, RootTicket, SignedTime, Until, Version,
     WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Receipt};
@@ -21,18 +21,19 @@ use crate::{
 pub(crate) const START_SLACK: Duration = Duration::from_secs(1);
 
 /// What one root request does. See [`RootRequest`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Change {
-    pub retain: Option<Retention>,
-    pub delete: Option<Deletion>,
-    pub displace: Option<Box<Displacement>>,
+    pub action: Action,
     pub only_if: Option<Condition>,
-    pub lock: Option<Lock>,
-    pub held_until_ms: u64,
-    pub amend: Option<Amendment>,
     pub ticket: Option<RootTicket>,
     /// The last blocks of the tree, if they are still to be written. See [`gridvault_api::BlockApi::commit`].
     pub blocks: Vec<NewBlock>,
+}
+
+impl<A: Into<Action>> From<A> for Change {
+    fn from(action: A) -> Self {
+        Self { action: action.into(), only_if: None, ticket: None, blocks: Vec::new() }
+    }
 }
 
 /// What the grid knows a root request by, together with its key and its token. Every retry repeats it.
@@ -52,8 +53,8 @@ impl RequestName {
 impl Client {
     /// Applies the change at most once. If its receipt has expired, the block is queried again, since a tree outlives
     /// its receipt.
-    pub async fn change(&self, key: &Key, change: Change) -> Result<Option<Root>> {
-        let Ok(outcome) = self.change_announced(key, change, |_| ready(Ok::<_, Infallible>(()))).await;
+    pub async fn change(&self, key: &Key, change: impl Into<Change>) -> Result<Option<Root>> {
+        let Ok(outcome) = self.change_announced(key, change.into(), |_| ready(Ok::<_, Infallible>(()))).await;
         outcome
     }
 
@@ -66,9 +67,9 @@ impl Client {
         announce: impl Fn(RequestName) -> Announcing,
     ) -> Result<Result<Option<Root>>, E> {
         let session = Session::new(self);
-        match &change.retain {
-            Some(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
-            None => {
+        match &change.action {
+            Action::Retain(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
+            _ => {
                 if let Err(error) = session.hello().await {
                     return Ok(Err(error));
                 }
@@ -92,8 +93,8 @@ impl Client {
     /// grid answers all requests of one name alike (R2), so this sends one that cannot succeed.
     pub async fn cancel(&self, key: &Key, name: RequestName) -> Result<Option<Root>> {
         let none = Version(u64::MAX);
-        let (delete, only_if) = (Some(Deletion::Only(none)), Some(Condition::Newest(none)));
-        let request = &RootRequest { delete, only_if, ..RootRequest::blank(name.id, name.epoch, key.clone()) };
+        let deletion = RootRequest::new(name.id, name.epoch, key.clone(), Deletion::Only(none));
+        let request = &RootRequest { only_if: Some(Condition::Newest(none)), ..deletion };
         match Session::new(self)
             .call(|gateway| async move { gateway.commit(Vec::new(), request.clone(), &|| true).await })
             .await
@@ -284,14 +285,13 @@ impl Client {
 
     /// Locks a version, or locks it for longer.
     pub async fn lock(&self, key: &Key, version: Version, until: Until) -> Result<Root> {
-        let lock = Some(Lock { version: Some(version), until });
-        let locked = self.change(key, Change { lock, ..Change::default() }).await?;
+        let locked = self.change(key, Action::Lock { version, until }).await?;
         locked.ok_or_else(|| Error::InDoubt(api::Error::Unavailable("the grid named no version".into())))
     }
 
     /// Writes a deletion root for versions that the caller has seen.
     pub async fn delete(&self, key: &Key, delete: Deletion) -> Result<()> {
-        self.send_deletion(key, Change { delete: Some(delete), ..Change::default() }).await
+        self.send_deletion(key, delete.into()).await
     }
 
     /// Deletes `doomed` in favour of `successors`. See [`Displacement`]. After
@@ -299,8 +299,7 @@ impl Client {
     pub async fn displace(&self, doomed: &[&Root], successors: &[&Root]) -> Result<()> {
         for displacement in Displacement::all_of(doomed, successors) {
             displacement.check(&doomed[0].key).map_err(Error::Refused)?;
-            let change = Change { displace: Some(displacement.into()), ..Change::default() };
-            self.send_deletion(&doomed[0].key, change).await?;
+            self.send_deletion(&doomed[0].key, displacement.into()).await?;
         }
         Ok(())
     }
@@ -365,7 +364,8 @@ pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Optio
 /// Learns the present epoch, and gets the change a receipt of that epoch.
 async fn refresh(session: &Session, change: &mut Change) -> Result<()> {
     session.hello().await?;
-    if let Some(Retention { receipt, .. }) = &mut change.retain {
+    if let Action::Retain(retention) = &mut change.action {
+        let Retention { receipt, .. } = &mut **retention;
         *receipt = match change.blocks.is_empty() {
             true => ask_for(session, receipt.address).await?.ok_or(Error::EXPIRED)?,
             false => Receipt::blank(receipt.child(), session.client.gateways.epoch()),
@@ -392,25 +392,12 @@ async fn write_named(
 ) -> Result<Option<Root>> {
     let client = &session.client;
     let mut attempts = 0u64;
-    let is_large = change().retain.is_some_and(|it| it.receipt.subtree.height.level() > 1);
+    let is_large = matches!(change().action, Action::Retain(it) if it.receipt.subtree.height.level() > 1);
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
         attempts += 1;
-        let Change { retain, delete, displace, only_if, lock, held_until_ms, amend, ticket, blocks } = change();
-        let request = RootRequest {
-            id,
-            epoch,
-            key: key.clone(),
-            retain,
-            refusal: None,
-            delete,
-            displace,
-            only_if,
-            lock,
-            held_until_ms,
-            amend,
-            ticket,
-        };
+        let Change { action, only_if, ticket, blocks } = change();
+        let request = RootRequest { only_if, ticket, ..RootRequest::new(id, epoch, key.clone(), action) };
         async move {
             if blocks.is_empty() {
                 gateway.commit(Vec::new(), request, &|| true).await

@@ -2,17 +2,15 @@
 
 use std::ops::RangeInclusive;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Day, Deletion, Digest, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement,
-    RequestId, Result, RootRequest, RootTicket, Shelf, StoredBlock, Until, Version,
+    Amendment, Day, Digest, Error, GridInfo, ListRequest, Listing, NewBlock, Placement, Result, Shelf, StoredBlock,
+    Version,
 };
 use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::proto::{self, write_root_request};
+use crate::proto::{self};
 
 /// A type of the API, and the message that carries it.
 pub trait Wire: Sized {
@@ -255,26 +253,6 @@ impl Wire for GridInfo {
     }
 }
 
-impl Wire for Lock {
-    type Message = proto::Lock;
-
-    fn encode(self) -> proto::Lock {
-        let until = match self.until {
-            Until::After(length) => proto::lock::Until::AfterMs(length.as_millis().try_into().unwrap_or(u64::MAX)),
-            Until::At { time_ms } => proto::lock::Until::AtMs(time_ms),
-        };
-        proto::Lock { version: self.version.map(|version| version.0), until: Some(until) }
-    }
-
-    fn decode(lock: proto::Lock) -> Result<Self> {
-        let until = match lock.until.ok_or_else(|| Error::Invalid("a lock's end is missing".into()))? {
-            proto::lock::Until::AfterMs(length) => Until::After(Duration::from_millis(length)),
-            proto::lock::Until::AtMs(time_ms) => Until::At { time_ms },
-        };
-        Ok(Self { version: lock.version.map(Version), until })
-    }
-}
-
 impl Wire for Amendment {
     type Message = proto::Amendment;
 
@@ -312,68 +290,6 @@ impl Wire for Amendment {
             is_copied,
             disowns,
             vouches,
-        })
-    }
-}
-
-impl Wire for RootRequest {
-    type Message = proto::WriteRootRequest;
-
-    fn encode(self) -> proto::WriteRootRequest {
-        proto::WriteRootRequest {
-            id: Bytes::copy_from_slice(&self.id.0),
-            epoch: self.epoch.0,
-            key: self.key.to_string(),
-            retain: self.retain.encode(),
-            lock: self.lock.encode(),
-            held_until_ms: self.held_until_ms,
-            amend: self.amend.encode(),
-            displace: self.displace.encode(),
-            ticket: self.ticket.map(|ticket| ticket.0),
-            delete: self.delete.map(|delete| match delete {
-                Deletion::Only(version) => write_root_request::Delete::Only(version.0),
-                Deletion::Through(version) => write_root_request::Delete::Through(version.0),
-                Deletion::Unfinished(number) => write_root_request::Delete::Unfinished(number.0),
-            }),
-            only_if_newest: self.only_if.map(|condition| match condition {
-                Condition::Absent => 0,
-                Condition::Newest(newest) | Condition::Annotated { newest, .. } => newest.0,
-            }),
-            only_if_annotated: match self.only_if {
-                Some(Condition::Annotated { version, hash, .. }) => {
-                    Some(proto::Annotated { version: version.0, hash: Bytes::copy_from_slice(&hash) })
-                }
-                _ => None,
-            },
-        }
-    }
-
-    fn decode(request: proto::WriteRootRequest) -> Result<Self> {
-        Ok(Self {
-            id: RequestId(exactly(&request.id, "a request's id")?),
-            epoch: Epoch(request.epoch),
-            key: request.key.try_into()?,
-            retain: Wire::decode(request.retain)?,
-            lock: Wire::decode(request.lock)?,
-            held_until_ms: request.held_until_ms,
-            amend: Wire::decode(request.amend)?,
-            displace: Wire::decode(request.displace)?,
-            refusal: None,
-            ticket: request.ticket.map(RootTicket),
-            delete: request.delete.map(|delete| match delete {
-                write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),
-                write_root_request::Delete::Through(version) => Deletion::Through(Version(version)),
-                write_root_request::Delete::Unfinished(number) => Deletion::Unfinished(Version(number)),
-            }),
-            only_if: match (request.only_if_newest, request.only_if_annotated) {
-                (newest, None) => newest.map(|newest| Condition::still((newest > 0).then_some(Version(newest)))),
-                (Some(newest), Some(proto::Annotated { version, hash })) => Some(Condition::Annotated {
-                    newest: Version(newest),
-                    version: Version(version),
-                    hash: exactly(&hash, "an annotation's hash")?,
-                }),
-                (None, Some(_)) => return Err(Error::Invalid("only_if_annotated goes with only_if_newest".into())),
-            },
         })
     }
 }

@@ -16,6 +16,7 @@ mod intake;
 mod limit;
 mod postponing;
 mod remote;
+mod requests;
 mod roots;
 mod server;
 mod services;

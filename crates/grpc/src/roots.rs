@@ -77,6 +77,7 @@ impl Wire for Root {
     }
 }
 
+/// What it replaces, its lock and its hold are fields of its request's message.
 impl Wire for Retention {
     type Message = proto::Retention;
 
@@ -100,7 +101,6 @@ impl Wire for Retention {
         let (facts, metadata) = Wire::decode((retention.facts, Bytes::copy_from_slice(&retention.metadata)))?;
         let receipt = required(retention.receipt, "a retention's receipt")?;
         Ok(Self {
-            receipt,
             series: stated_series(&retention.series)?,
             facts,
             metadata,
@@ -111,6 +111,7 @@ impl Wire for Retention {
                 older: Version(retention.older_neighbour),
                 newer: Version(retention.newer_neighbour),
             },
+            ..Self::of(receipt)
         })
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{Completeness, Facts, IsAwaited, Kind, Pace, QueryIntent, SignedTime, WriteOrder, *};
+use gridvault_api::{Action, Completeness, Facts, IsAwaited, Kind, Pace, QueryIntent, SignedTime, WriteOrder, *};
 use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Height, Receipt, Salt, Subtree};
 use gridvault_grpc::{ClientCredentials, Remote, Traffic, proto};
 use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Subject, client_config};
@@ -192,7 +192,8 @@ impl BlockApi for Mirror {
         gridvault_api::write_carried(self, blocks, &mut request).await?;
         self.changes.fetch_add(1, SeqCst);
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
-        let (id, made) = (request.id, Ok(request.retain.is_some().then(|| root_telling(request.key.clone(), request))));
+        let (id, made) =
+            (request.id, Ok(request.retention().is_some().then(|| root_telling(request.key.clone(), request))));
         while id == ENDLESS && is_awaited() {
             sleep(Duration::from_millis(5)).await;
         }
@@ -302,69 +303,58 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(postpone(Epoch(7)));
     let (reserve, is_awaited): (Reserve, IsAwaited) = (&|_| Ok(()), &|| true);
     same!(read(addresses, reserve));
-    for delete in [
-        None,
-        Some(Deletion::Only(Version(0))),
-        Some(Deletion::Through(Version(4))),
-        Some(Deletion::Unfinished(Version(1))),
+    let began = Some(SignedTime { time_ms: 1, mac: [2; 16], late_ms: 3 });
+    let origin =
+        gridvault_api::Origin { grid: 1, id: VersionId([3; 16]), version: Version(2), began_ms: 4, time_ms: 5 };
+    let until = gridvault_api::Until::At { time_ms: 9 };
+    let typed = Retention {
+        series: "stated".parse().ok(),
+        receipt: receipt(addresses[2]),
+        facts: Facts { origin: Some(origin.into()), ..facts() },
+        metadata: "note".into(),
+        began,
+        salt: Some(Salt([6; 16])),
+        annotation: "tags".into(),
+        neighbours: gridvault_api::Neighbours { older: Version(7), newer: Version(8) },
+        replaces: Some(Deletion::Through(Version(4))),
+        lock: Some(until),
+        held_until_ms: 9,
+    };
+    let amendment = Amendment {
+        version: Version(2),
+        was: "a".into(),
+        was_held_until_ms: Some(0),
+        annotation: "b".into(),
+        held_until_ms: 3,
+        disowns: true,
+        vouches: true,
+        is_copied: true,
+    };
+    let [old, new, other] = [1, 2, 3].map(|n| VersionName { version: Version(n.into()), id: VersionId([n; 16]) });
+    let displacement = Displacement {
+        versions: vec![old],
+        successors: vec![new],
+        is_copied: true,
+        successors_elsewhere: vec![(key.clone(), other)],
+        versions_elsewhere: vec![(key.clone(), old)],
+    };
+    for action in [
+        Action::from(Retention::of(receipt(addresses[2]))),
+        typed.into(),
+        Deletion::Only(Version(0)).into(),
+        Deletion::Through(Version(4)).into(),
+        Deletion::Unfinished(Version(1)).into(),
+        displacement.into(),
+        Action::Lock { version: Version(8), until },
+        amendment.clone().into(),
+        Action::ReleaseAndDelete(amendment),
     ] {
-        let began = Some(SignedTime { time_ms: 1, mac: [2; 16], late_ms: 3 });
-        let id = gridvault_api::VersionId([3; 16]);
-        let origin = gridvault_api::Origin { grid: 1, id, version: Version(2), began_ms: 4, time_ms: 5 };
-        let typed = Retention {
-            series: "stated".parse().ok(),
-            receipt: receipt(addresses[2]),
-            facts: Facts { origin: Some(origin.into()), ..facts() },
-            metadata: "note".into(),
-            began,
-            salt: Some(Salt([6; 16])),
-            annotation: "tags".into(),
-            neighbours: gridvault_api::Neighbours { older: Version(7), newer: Version(8) },
-        };
-        for retain in [None, Some(Retention::of(receipt(addresses[2]))), Some(typed)] {
-            let annotated = Condition::Annotated { newest: Version(4), version: Version(3), hash: [5; 32] };
-            for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4))), Some(annotated)] {
-                let (id, retain) = (RequestId([3; 16]), retain.clone());
-                let lock = only_if.map(|_| gridvault_api::Lock {
-                    version: Some(Version(8)),
-                    until: gridvault_api::Until::At { time_ms: 9 },
-                });
-                let amendment = Amendment {
-                    version: Version(2),
-                    was: "a".into(),
-                    was_held_until_ms: Some(0),
-                    annotation: "b".into(),
-                    held_until_ms: 3,
-                    disowns: true,
-                    vouches: true,
-                    is_copied: true,
-                };
-                let amend = only_if.is_none().then_some(amendment);
-                let [old, new, other] =
-                    [1, 2, 3].map(|n| VersionName { version: Version(n.into()), id: VersionId([n; 16]) });
-                let displacement = Displacement {
-                    versions: vec![old],
-                    successors: vec![new],
-                    is_copied: true,
-                    successors_elsewhere: vec![(key.clone(), other)],
-                    versions_elsewhere: vec![(key.clone(), old)],
-                };
-                let request = RootRequest {
-                    ticket: only_if.map(|_| gridvault_api::RootTicket(u64::MAX)),
-                    id,
-                    epoch: Epoch(5),
-                    key: key.clone(),
-                    retain,
-                    delete,
-                    only_if,
-                    lock,
-                    held_until_ms: 9,
-                    amend,
-                    displace: only_if.map(|_| displacement.into()),
-                    refusal: None,
-                };
-                same!(commit(Vec::new(), request, is_awaited));
-            }
+        let annotated = Condition::Annotated { newest: Version(4), version: Version(3), hash: [5; 32] };
+        for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4))), Some(annotated)] {
+            let ticket = only_if.map(|_| gridvault_api::RootTicket(u64::MAX));
+            let plain = RootRequest::new(RequestId([3; 16]), Epoch(5), key.clone(), action.clone());
+            let request = RootRequest { only_if, ticket, ..plain };
+            same!(commit(Vec::new(), request, is_awaited));
         }
     }
     same!(look_up(key, None));
@@ -694,7 +684,8 @@ async fn a_root_request_or_a_command_stays_charged_until_it_ends_though_its_clie
         let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
         let (endpoint, _server) = serve(&mirror).await;
         let remote = remote(&endpoint);
-        let request = RootRequest::blank(RequestId([1; 16]), Epoch(1), "key".parse().unwrap());
+        let request =
+            RootRequest::new(RequestId([1; 16]), Epoch(1), "key".parse().unwrap(), Deletion::Only(Version(1)));
         let call = async || match is_command {
             true => remote.execute(AdminCommand::Scrub).await.map(drop),
             false => remote.commit(Vec::new(), request.clone(), &|| true).await.map(drop),
@@ -724,7 +715,10 @@ async fn a_root_request_or_a_command_stays_charged_until_it_ends_though_its_clie
 async fn a_root_request_learns_that_its_client_has_hung_up() {
     let mirror = Arc::new(Mirror::default());
     let (endpoint, _server) = serve(&mirror).await;
-    let (remote, request) = (remote(&endpoint), RootRequest::blank(RequestId([1; 16]), Epoch(1), "k".parse().unwrap()));
+    let (remote, request) = (
+        remote(&endpoint),
+        RootRequest::new(RequestId([1; 16]), Epoch(1), "k".parse().unwrap(), Deletion::Only(Version(1))),
+    );
     remote.commit(Vec::new(), request.clone(), &|| true).await.unwrap();
     assert_eq!(mirror.unawaited.load(SeqCst), 0);
 

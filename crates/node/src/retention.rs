@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use gridvault_api::{
-    BlockApi, Deletion, Displacement, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId, Result, Root,
-    RootRequest,
+    Action, BlockApi, Deletion, Displacement, Error, Grant, GridTime, Key, ListRequest, MAX_ADDRESSES, RequestId,
+    Result, Root, RootRequest,
     expiry::{Inquiry, Judge, Verdict},
 };
 use gridvault_block::Domain;
@@ -188,7 +188,7 @@ impl Pass {
         // Whoever changes the policy then stops the deletions that have passed this check.
         let is_in_force = || self.node.map().is_some_and(|map| map.domains.of(domain).policies == *policies);
         for displacement in displacements {
-            let request = RootRequest { displace: Some(displacement.into()), ..self.blank(&key)? };
+            let request = self.request(&key, displacement)?;
             gateway.commit(Vec::new(), request, &is_in_force).await?;
         }
         Ok(())
@@ -201,14 +201,14 @@ impl Pass {
                 still_needed => return still_needed.map(drop),
             }
         }
-        let request = RootRequest { delete: Some(Deletion::of(unfinished)), ..self.blank(&unfinished.key)? };
+        let request = self.request(&unfinished.key, Deletion::of(unfinished))?;
         self.gateway(unfinished.domain).commit(Vec::new(), request, &|| true).await.map(drop)
     }
 
-    fn blank(&self, key: &Key) -> Result<RootRequest> {
+    fn request(&self, key: &Key, action: impl Into<Action>) -> Result<RootRequest> {
         let id =
             RequestId((u128::from(self.node.host.random()) << 64 | u128::from(self.node.host.random())).to_le_bytes());
-        Ok(RootRequest::blank(id, self.node.map.current()?.collection.epoch, key.clone()))
+        Ok(RootRequest::new(id, self.node.map.current()?.collection.epoch, key.clone(), action))
     }
 }
 

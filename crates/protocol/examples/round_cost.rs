@@ -101,17 +101,11 @@ impl Grid {
         let epoch = self.states[0].epoch();
         let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: Height(2), bytes: 0 }, epoch);
         let key = format!("backup-{backup}").parse().expect("a valid key");
-        let request = RootRequest {
-            retain: Some(Retention::of(receipt)),
-            delete: Some(Deletion::Through(Version(night))),
-            ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
-        };
-        self.waiting[supernode(&request.key.address())].push(Record::Root {
-            context: Default::default(),
-            request: request.into(),
-            stamp: Default::default(),
-            arrived_ms: 0,
-        });
+        let retention = Retention { replaces: Some(Deletion::Through(Version(night))), ..Retention::of(receipt) };
+        let request = RootRequest::new(RequestId(u128::from(night).to_le_bytes()), epoch, key, retention);
+        let home = supernode(&request.key.address());
+        let decided = self.states[home].roots.decide(&request, &Default::default(), epoch, false);
+        self.waiting[home].push(Record::Root(decided.expect("the request is new").0.into()));
         self.commit();
     }
 

@@ -36,6 +36,7 @@ pub mod locate;
 pub mod maintenance;
 pub mod manifest;
 pub mod map;
+pub mod migrate;
 pub mod names;
 pub mod placement;
 pub mod prefix;

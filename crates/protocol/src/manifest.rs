@@ -3,22 +3,22 @@
 //! A leader writes in batches. For each batch, every peer gets the whole manifest and its own fragments. The batch is
 //! acknowledged once it is durable on all 12 peers (R4).
 //!
-//! Records are requests rather than results. Whether a receipt is still honoured, or which version a root gets, is
-//! decided when [`crate::state::State`] applies the record, so every replay of the log reaches the same answers.
+//! A root request is logged as its leader's [`Decision`]. Whether a block's receipt is still honoured is decided when
+//! [`crate::state::State`] applies its record, by the epoch alone.
 
 use std::sync::Arc;
 
-use gridvault_api::{AuditEvent, Grant, Key, NewToken, RootRequest, Serial, Version};
-use gridvault_block::{Address, Child, Domain, Epoch, Salt, Subtree};
+use gridvault_api::{AuditEvent, Key, NewToken, Serial, Version};
+use gridvault_block::{Address, Child, Domain, Epoch, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     SLOTS,
     erasure::{Payload, Stripe},
     map::{DiskId, Holder, Position, Term},
+    migrate::{Record10, Record11, UntypedRecord},
     prefix::Prefix,
-    state::{Hint, JobChange, Tokens},
-    stored::{eleven::Request11, ten::Request10, untyped::UntypedRequest},
+    state::{Decision, Hint, JobChange, Tokens},
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -118,7 +118,7 @@ pub struct Manifest {
 /// record is refused if that receipt has expired by the time the record is applied (R14).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// Begins a term's first batch. If the prefix is longer than before, the supernode has split, and the
+    /// Begins a term, in its first batch. If the prefix is longer than before, the supernode has split, and the
     /// chain continues as that child's.
     BeginTerm {
         prefix: Prefix,
@@ -134,8 +134,8 @@ pub enum Record {
     Touch { address: Address, oldest_receipt: Option<Epoch> },
     /// The next block starts a new container.
     CloseContainer,
-    /// [`Self::Root`] as disk formats 5 to 9 have it.
-    UntypedRoot { request: Box<UntypedRequest>, stamp: Stamp },
+    /// A root request of disk formats 5 to 9. Only [`crate::migrate`] reads this, and the two of formats 10 and 11.
+    UntypedRoot(Box<UntypedRecord>),
     /// Creates a token, if its name is free or belongs to the token with the serial number `revoked`.
     Issue10 { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
     /// Adds admin commands that the coordinator has accepted to the audit log.
@@ -166,8 +166,8 @@ pub enum Record {
     /// These unconfirmed copies could not be read after more than three of their holders had been given up. They count
     /// as lost, until the `possible_holders` show that the batch never reached nine slots (R6).
     PresumedLost { copies: Vec<(Address, Location)>, possible_holders: PossibleHolders },
-    /// [`Self::Root`] as disk format 10 has it.
-    Root10 { request: Box<Request10>, stamp: Stamp, arrived_ms: u64 },
+    /// A root request of disk format 10.
+    Root10(Box<Record10>),
     /// Follows `BeginTerm` in the first batch of a supernode that has been abandoned. It goes on in the grid's epoch, and
     /// above every number that it may have given out (R22).
     StartOver { epoch: Epoch, version_floor: Version, tokens: Option<Box<Tokens>> },
@@ -175,8 +175,8 @@ pub enum Record {
     Moved(Vec<(Address, Location, Location)>),
     /// Changes the record of jobs. An administrator's change comes with its audit event.
     Job { change: Box<JobChange>, time_ms: u64, audit_event: Option<Box<AuditEvent>> },
-    /// [`Self::Root`] as disk format 11 has it.
-    Root11 { request: Box<Request11>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
+    /// A root request of disk format 11.
+    Root11(Box<Record11>),
     /// Names a domain that has no name.
     NameDomain { name: String, domain: Domain, audit_event: Box<AuditEvent> },
     /// Adds the jobs of versions that were written before jobs were recorded. A chain has it once.
@@ -185,9 +185,8 @@ pub enum Record {
     Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent>, number: Domain },
     /// Gives each late copy of this key a rank of its own, so that the next one finds a place between any two.
     SpreadCopies(Key),
-    /// Writes, amends or deletes versions of a key. A new version's age counts from `arrived_ms`, if that is after the
-    /// stamp's time, as it is while the wall clocks are behind.
-    Root { request: Box<RootRequest>, stamp: Stamp, arrived_ms: u64, context: Box<RootContext> },
+    /// What its leader has made of a request to write, amend or delete versions of a key.
+    Root(Box<Decision>),
     /// Adds a backup to a trail, or marks a token that seals.
     Trail(crate::state::TrailChange),
 }
@@ -200,43 +199,15 @@ impl Record {
     pub fn bears_on_lookups(&self) -> bool {
         matches!(
             self,
-            Self::Root { .. }
-                | Self::Root11 { .. }
-                | Self::Root10 { .. }
-                | Self::UntypedRoot { .. }
+            Self::Root(_)
+                | Self::Root11(_)
+                | Self::Root10(_)
+                | Self::UntypedRoot(_)
                 | Self::Issue { .. }
                 | Self::Issue10 { .. }
                 | Self::FreeTokens { .. }
                 | Self::NameDomain { .. }
         )
-    }
-}
-
-/// What the map says about a root request.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootContext {
-    /// A copy from this grid is one of its own versions, which a sync has returned.
-    pub grid: u64,
-    /// The name of the key's job, if a policy joins it with other keys.
-    pub joint_job: Option<String>,
-}
-
-/// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub by: Arc<Grant>,
-    /// The salt of the request's tree, which is one of those of that grant's domain.
-    pub salt: Salt,
-    /// The time by the leader's clock, unless that clock is far from its peers'.
-    pub time_ms: u64,
-    /// The time by the clocks of most peers, so that one wrong clock cannot expire a lock. Set only for requests that
-    /// involve a lock.
-    pub agreed_ms: Option<u64>,
-}
-
-impl Default for Stamp {
-    fn default() -> Self {
-        Self { by: Grant::founder().into(), salt: Salt::default(), time_ms: 0, agreed_ms: None }
     }
 }
 

@@ -238,18 +238,15 @@ impl<'a> Grid<'a> {
         });
         self.serial += 1;
         let id = RequestId(u128::from(self.serial).to_le_bytes());
-        let request = Box::new(RootRequest {
-            retain,
-            delete,
-            ..RootRequest::blank(id, self.epoch, self.world.keys[key].clone())
-        });
+        let action = match (retain, delete) {
+            (Some(retention), replaces) => Retention { replaces, ..retention }.into(),
+            (None, delete) => gridvault_api::Action::Delete(delete.expect("it retains or deletes")),
+        };
+        let request = RootRequest::new(id, self.epoch, self.world.keys[key].clone(), action);
         let supernode = self.supernode(&request.key.address());
-        if let Outcome::Rooted(made) = self.supernodes[supernode].record(Record::Root {
-            request,
-            stamp: Default::default(),
-            arrived_ms: 0,
-            context: Default::default(),
-        }) {
+        let state = &self.supernodes[supernode].state;
+        let Ok((decision, _)) = state.roots.decide(&request, &Default::default(), state.epoch(), false) else { return };
+        if let Outcome::Rooted(made) = self.supernodes[supernode].record(Record::Root(decision.into())) {
             let live = &mut self.keys[key].live;
             live.retain(|(version, _)| !delete.is_some_and(|delete| delete.names(*version)));
             live.extend(made.zip(top).map(|(root, (top, _))| (root.version, top)));

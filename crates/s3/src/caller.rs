@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use futures::stream;
 use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Serial, Token, TokenKey};
 use gridvault_block::Domain;
-use gridvault_client::{Change, Client};
+use gridvault_client::Client;
 use hyper::{
     HeaderMap,
     header::{CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING},
@@ -148,10 +148,10 @@ impl Caller {
         Ok(())
     }
 
-    /// A change that stores `record` as the metadata of a root with no data.
-    pub async fn record_change(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
+    /// A retention that stores `record` as the metadata of a root with no data.
+    pub async fn record_retention(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Retention> {
         let (metadata, receipt) = (record.encode()?, self.records_client.store(key, stream::empty()).await.s3()?);
-        Ok(Change { retain: Some(Retention { metadata, ..Retention::of(receipt) }), ..Change::default() })
+        Ok(Retention { metadata, ..Retention::of(receipt) })
     }
 }
 

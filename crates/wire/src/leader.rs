@@ -221,8 +221,6 @@ pub struct WriteRoot {
     pub leader: Leader,
     pub by: Arc<Grant>,
     pub request: RootRequest,
-    /// The request's, which its own encoding leaves out.
-    pub ticket: Option<RootTicket>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

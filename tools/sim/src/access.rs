@@ -73,7 +73,7 @@ impl AccessActivity {
                     let soon_ms = user.grid.world.wall_clock_ms() + dice.scale(100..=60_000);
                     amendment.held_until_ms = dice.pick([0, soon_ms, u64::MAX]).unwrap_or_default();
                 }
-                user.client.change(&root.key, Change { amend: Some(amendment), ..Change::default() }).await?;
+                user.client.change(&root.key, amendment).await?;
             }
             Self::RaceOnACondition => drop(join(change_if_unchanged(user, key), change_if_unchanged(user, key)).await),
             Self::Revoke => {
@@ -145,7 +145,7 @@ pub async fn check_revocation(administrator: &User) -> Check {
 pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     let grid = &administrator.grid;
     for root in roots.iter().filter(|root| root.held_until_ms > 0) {
-        let change = Change { amend: Some(Amendment::hold(root, 0)), ..Change::default() };
+        let change = Amendment::hold(root, 0);
         let lifted = administrator.client.change(&root.key, change).await;
         lifted.map_err(|error| format!("the hold on {root:?} could not be lifted: {error}"))?;
     }
@@ -220,8 +220,10 @@ async fn change_if_unchanged(user: &User, key: &Key) -> Result<(), Error> {
         found => Some(found?.version),
     };
     let delete = newest.filter(|_| dice.chance(0.5)).map(Deletion::Only);
-    let retain =
-        (delete.is_none() || dice.chance(0.5)).then(|| Retention::from_marks(receipt, transcript.begin_backup(None)));
-    let change = Change { retain, delete, only_if: Some(Condition::still(newest)), ..Change::default() };
+    let change = match delete.filter(|_| !dice.chance(0.5)) {
+        Some(deletion) => Change::from(deletion),
+        None => Retention { replaces: delete, ..Retention::from_marks(receipt, transcript.begin_backup(None)) }.into(),
+    };
+    let change = Change { only_if: Some(Condition::still(newest)), ..change };
     user.client.change(key, change).await.map(drop)
 }

@@ -12,9 +12,9 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, Answer, BlockApi, Condition, Deletion, Error, Gateway, Grant, Key, ListRequest,
-    Lock, MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, QueryIntent, RequestId, Result, Retention, Role,
-    RootRequest, Serial, Token, Until, Version,
+    Action, AdminApi, AdminCommand, Amendment, Answer, BlockApi, Completeness, Condition, Deletion, Error, Facts,
+    Gateway, Grant, Key, ListRequest, MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, QueryIntent, RequestId,
+    Result, Retention, Role, RootRequest, Serial, Token, Until, Version,
 };
 use gridvault_block::{
     Address, Block, Child, Codec, Compressed, Domain, Epoch, Height, Home, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT,
@@ -24,7 +24,7 @@ use gridvault_block::{
 use crate::{
     grid::salt_of,
     user::{User, key},
-    workload::{await_epoch, blank_request, edge_home, retain, store},
+    workload::{await_epoch, edge_home, new_request, retain, store},
 };
 
 /// The token of [`Attack::PileUpRefusals`], and its quota. Nothing else is sent under that serial number.
@@ -162,7 +162,7 @@ async fn new_leaf(user: &User) -> Result<Receipt> {
 }
 
 async fn retention(user: &User, key: Key, receipt: Receipt, metadata: Bytes) -> Result<RootRequest> {
-    Ok(RootRequest { retain: Some(Retention::from_marks(receipt, metadata)), ..blank_request(user, key).await? })
+    new_request(user, key, Retention::from_marks(receipt, metadata)).await
 }
 
 /// The blocks of backups that are certainly live, in all domains.
@@ -191,12 +191,8 @@ async fn overreach(user: &User, own_key: Key) -> Result<()> {
     }
     requests.push(retention(user, key(".gridvault/s3"), receipt, Bytes::new()).await?);
     if let Some(root) = dice.pick(user.grid.transcript.certainly_live()) {
-        requests.push(RootRequest {
-            amend: Some(Amendment::hold(&root, 0)),
-            ..blank_request(user, root.key.clone()).await?
-        });
-        let delete = Some(Deletion::Only(root.version));
-        requests.push(RootRequest { delete, ..blank_request(user, root.key).await? });
+        requests.push(new_request(user, root.key.clone(), Amendment::hold(&root, 0)).await?);
+        requests.push(new_request(user, root.key, Deletion::Only(root.version)).await?);
     }
     let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
     join_all(requests.into_iter().map(|request| link.commit(Vec::new(), request, &|| true))).await;
@@ -353,13 +349,14 @@ async fn send_extremes(user: &User, key: Key) -> Result<()> {
     must_refuse(user, "too long a query", query.await);
 
     let sound = retention(user, key.clone(), receipt, Bytes::new()).await?;
-    let lock = Some(Lock { version: Some(Version(u64::MAX)), until: Until::At { time_ms: u64::MAX } });
+    let (until, unfinished) =
+        (Until::At { time_ms: u64::MAX }, Facts { completeness: Completeness::Unfinished, ..Facts::default() });
     for request in [
         retention(user, key, receipt, vec![0; MAX_METADATA_BYTES + 1].into()).await?,
         RootRequest { epoch: Epoch(u64::MAX), ..sound.clone() },
-        RootRequest { retain: None, ..sound.clone() },
-        RootRequest { lock, ..sound.clone() },
-        RootRequest { retain: None, lock, ..sound.clone() },
+        sound.clone().with(Retention { annotation: "only for a copy".into(), ..Retention::of(receipt) }),
+        sound.clone().with(Retention { facts: unfinished, lock: Some(until), ..Retention::of(receipt) }),
+        sound.clone().with(Action::Lock { version: Version(u64::MAX), until }),
     ] {
         must_refuse(user, "a root request out of all bounds", write_root(user, request).await);
     }
@@ -390,8 +387,7 @@ async fn snoop(user: &User) -> Result<()> {
 /// R2: the second request must do nothing. The key's history would show it if it did.
 async fn replay_own_id(user: &User, key: Key) -> Result<()> {
     let answered = retain(user, key, new_leaf(user).await?).await?;
-    write_root(user, RootRequest { retain: None, delete: Some(Deletion::Through(Version(u64::MAX))), ..answered })
-        .await?;
+    write_root(user, answered.with(Deletion::Through(Version(u64::MAX)))).await?;
     Ok(())
 }
 
@@ -445,11 +441,10 @@ async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
     let cramped = user.with_token(user.grid.token(&grant));
     let live = dice.pick(user.grid.transcript.certainly_live().into_iter().filter(|root| root.domain == grant.domain));
     let (key, version) = live.map_or((own_key, Version(1)), |root| (root.key, root.version));
-    let (never, missing) = (Some(Condition::Newest(Version(u64::MAX))), Some(Version(u64::MAX)));
+    let (never, missing) = (Some(Condition::Newest(Version(u64::MAX))), Version(u64::MAX));
     let sound = retention(user, key, new_leaf(user).await?, Bytes::new()).await?;
-    let bare = RootRequest { retain: None, ..sound.clone() };
-    let deletion = RootRequest { delete: Some(Deletion::Only(version)), only_if: never, ..bare.clone() };
-    let lock = RootRequest { lock: Some(Lock { version: missing, until: Until::At { time_ms: 0 } }), ..bare };
+    let deletion = RootRequest { only_if: never, ..sound.clone().with(Deletion::Only(version)) };
+    let lock = sound.clone().with(Action::Lock { version: missing, until: Until::At { time_ms: 0 } });
     let kinds = [deletion.clone(), deletion, lock, RootRequest { only_if: never, ..sound }];
     let Some(kind) = dice.pick(kinds) else { return Ok(()) };
     let request = |_| RootRequest { id: RequestId(u128::from(dice.any()).to_le_bytes()), ..kind.clone() };

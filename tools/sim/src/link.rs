@@ -342,8 +342,7 @@ impl BlockApi for Link {
         if !blocks.is_empty() {
             self.cross(blocks.iter().map(|block| &block.compressed)).await?;
         }
-        let receipts =
-            blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));
+        let receipts = blocks.iter().flat_map(|block| &block.children).chain(request.retention().map(|it| &it.receipt));
         let oldest = receipts.map(|receipt| receipt.epoch).chain([request.epoch]).min();
         let right = rights::to_write_root(&self.grant, &request);
         self.call(right, move |link, gateway| async move {

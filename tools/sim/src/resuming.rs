@@ -23,8 +23,8 @@ pub fn resumable() -> PutOptions {
 
 /// Such a request is no part of its key's history. If it had any effect on the versions, that would lack a cause.
 pub fn concerns_no_version(request: &RootRequest) -> bool {
-    matches!(request.delete, Some(Deletion::Unfinished(_))) && request.retain.is_none()
-        || request.retain.as_ref().is_some_and(|it| it.is_unfinished())
+    matches!(request.action, gridvault_api::Action::Delete(Deletion::Unfinished(_)))
+        || request.retention().is_some_and(|it| it.is_unfinished())
 }
 
 /// Begins a backup, which gets no further than `start`.

@@ -59,11 +59,12 @@ pub fn to_order(grant: &Grant, command: &AdminCommand) -> Right {
 }
 
 pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
-    let RootRequest { key, retain, delete, lock, amend, .. } = request;
+    let (key, retain, delete) = (&request.key, request.retention(), request.deletion());
+    let (lock, amend) = (request.lock(), request.amendment());
     let role = if amend.is_some() || (key.is_reserved() && !grant.prefix.starts_with(RESERVED_KEYS)) {
         Role::Admin
     } else if delete.is_some_and(|it| !matches!(it, Deletion::Unfinished(_)))
-        || retain.as_ref().is_some_and(|it| it.facts.kind == Kind::DeleteMarker)
+        || retain.is_some_and(|it| it.facts.kind == Kind::DeleteMarker)
     {
         Role::Write
     } else {
@@ -80,6 +81,6 @@ pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
 
 /// Whether the request may be denied for the token's quota or its longest lock, whatever the key's versions are.
 pub fn may_exceed_a_limit(grant: &Grant, request: &RootRequest) -> bool {
-    let too_long = |longest| request.lock.is_some_and(|it| !matches!(it.until, Until::After(time) if time <= longest));
+    let too_long = |longest| request.lock().is_some_and(|it| !matches!(it, Until::After(time) if time <= longest));
     grant.room_bytes.is_some_and(|room| room < NewToken::SMALL_ROOM_BYTES) || grant.longest_lock.is_some_and(too_long)
 }

@@ -170,7 +170,7 @@ impl Transcript {
         let records = &mut *self.0.lock();
         let (id, began_ms) = ((by.serial, request.id), records.world.wall_clock_ms());
         records.requests.entry(id).or_insert_with(|| {
-            if let Some(retention) = &request.retain {
+            if let Some(retention) = request.retention() {
                 records.backups.entry(tag_in(&retention.metadata)).or_default().request = Some(id);
             }
             Asked {
@@ -196,10 +196,10 @@ impl Transcript {
     /// For an answer that is final: no other attempt of the request may get another.
     pub fn root_answered(&self, by: &Grant, request: &RootRequest, answer: Result<Option<&Root>, Refusal>) -> Check {
         if let Ok(root) = answer {
-            let named = request.lock.and_then(|lock| lock.version).or(request.amend.as_ref().map(|it| it.version));
+            let named = locked_by(request).or(request.amendment().map(|it| it.version));
             let fits = match named {
                 Some(_) => root.map(|root| root.version) == named,
-                None => root.map(|root| &root.metadata) == request.retain.as_ref().map(|it| &it.metadata),
+                None => root.map(|root| &root.metadata) == request.retention().map(|it| &it.metadata),
             };
             if !fits {
                 return Err(format!("P2: {request:?} was answered with {root:?}"));
@@ -214,9 +214,9 @@ impl Transcript {
         if first != answer.map(drop) {
             return Err(format!("R2: {request:?} was answered with both {first:?} and {answer:?}"));
         }
-        let (Ok(Some(root)), Some(lock)) = (answer, request.lock) else { return Ok(()) };
+        let (Ok(Some(root)), Some(lock)) = (answer, request.lock()) else { return Ok(()) };
         let longest_ms = by.longest_lock.map_or(u64::MAX, |longest| longest.as_millis() as u64);
-        let fair = lock_end(lock.until, if clocks_are_right { asked.began_ms } else { 0 }, now.latest_ms);
+        let fair = lock_end(lock, if clocks_are_right { asked.began_ms } else { 0 }, now.latest_ms);
         if !fair.contains(&root.locked_until_ms) || root.locked_until_ms > now.latest_ms.saturating_add(longest_ms) {
             return Err(format!("{lock:?} of {by:?} should end within {fair:?}, and made {root:?}"));
         }
@@ -254,7 +254,7 @@ impl Transcript {
         let records = self.0.lock();
         let deletes = |Asked { by, request, ended, .. }: &Asked| {
             request.key == root.key
-                && request.delete.is_some_and(|delete| delete.names(root.version))
+                && request.deletion().is_some_and(|delete| delete.names(root.version))
                 && rights::sees(by, root.domain)
                 && ended.is_none_or(|(_, answer)| answer.is_ok())
         };
@@ -342,7 +342,7 @@ impl Transcript {
         let backup = records.backups.get_mut(&tag_in(&root.metadata)).ok_or_else(unasked)?;
         let Asked { by: writer, request, .. } =
             backup.request.and_then(|id| records.requests.get(&id)).ok_or_else(unasked)?;
-        let address = request.retain.as_ref().map(|retention| retention.receipt.address);
+        let address = request.retention().map(|retention| retention.receipt.address);
         if (&request.key, key, address) != (&root.key, &root.key, Some(root.address))
             || (writer.domain, writer.serial) != (root.domain, root.token)
         {
@@ -382,13 +382,14 @@ impl Records {
 
     fn history(&self, key: &Key) -> Vec<Operation> {
         let writes = self.requests.iter().filter(|(_, asked)| asked.request.key == *key).map(|(id, asked)| {
-            let RootRequest { retain, delete, only_if, lock, amend, .. } = asked.request.clone();
-            let retain = retain.map(|retention| tag_in(&retention.metadata));
+            let request = &asked.request;
+            let (delete, only_if, amend) = (request.deletion(), request.only_if, request.amendment().cloned());
+            let retain = request.retention().map(|retention| tag_in(&retention.metadata));
             let backup = retain.as_ref().and_then(|tag| self.backups.get(tag)).filter(|it| it.request == Some(*id));
             let made = backup.and_then(|backup| Some(backup.root.as_ref()?.version));
             let earliest_ms = if self.clocks_are_right() { asked.began_ms } else { 0 };
             let end = |until| asked.locked_until_ms.map_or(lock_end(until, earliest_ms, u64::MAX), |end| end..=end);
-            let lock = lock.map(|lock| (lock.version, end(lock.until)));
+            let lock = request.lock().map(|until| (locked_by(request), end(until)));
             let change = Change { retains: retain.is_some(), delete, only_if, lock, amend };
             let action = match asked.ended {
                 Some((_, Err(why))) => Action::Refused { change, why },
@@ -419,4 +420,9 @@ fn lock_end(until: Until, earliest_ms: u64, latest_ms: u64) -> RangeInclusive<u6
             after(earliest_ms)..=after(latest_ms)
         }
     }
+}
+
+/// The version that the request locks, unless it is a new one.
+fn locked_by(request: &RootRequest) -> Option<gridvault_api::Version> {
+    if let gridvault_api::Action::Lock { version, .. } = request.action { Some(version) } else { None }
 }

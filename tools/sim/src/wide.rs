@@ -53,8 +53,8 @@ impl WideTree {
         if self.rooted {
             let id = RequestId(u128::from(dice.any()).to_le_bytes());
             let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
-            let retain = Some(Retention::from_marks(top[0], user.grid.transcript.begin_backup(None)));
-            let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key("wide")) };
+            let retain = Retention::from_marks(top[0], user.grid.transcript.begin_backup(None));
+            let request = &RootRequest::new(id, epoch, key("wide"), retain);
             user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await?;
         }
         Ok(())

@@ -236,16 +236,16 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
     retain(user, key, receipt).await.map(drop)
 }
 
-/// A request that asks for nothing yet, with a new id.
-pub async fn blank_request(user: &User, key: Key) -> api::Result<RootRequest> {
+/// A request with a new id.
+pub async fn new_request(user: &User, key: Key, action: impl Into<api::Action>) -> api::Result<RootRequest> {
     let id = RequestId(u128::from(user.grid.world.dice.any()).to_le_bytes());
-    Ok(RootRequest::blank(id, user.call(|link| async move { link.hello().await }).await?.epoch, key))
+    Ok(RootRequest::new(id, user.call(|link| async move { link.hello().await }).await?.epoch, key, action))
 }
 
 /// Gives a tree that was made block by block a root, and reads it back. Returns the request.
 pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<RootRequest> {
-    let retain = Some(Retention::from_marks(receipt, user.grid.transcript.begin_backup(None)));
-    let request = &RootRequest { retain, ..blank_request(user, key).await? };
+    let retain = Retention::from_marks(receipt, user.grid.transcript.begin_backup(None));
+    let request = &new_request(user, key, retain).await?;
     if let Some(root) =
         user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await?
     {

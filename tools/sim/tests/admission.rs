@@ -159,8 +159,7 @@ fn after_a_failover_small_backups_go_ahead_of_the_large_writes_that_have_waited_
 fn a_root_that_has_waited_long_at_its_leader_is_still_kept_through_a_failover() {
     let grid = SimGrid::new(6, Shape::default());
     let (peers, root) = (grid.peers(), grid.back_up("old", &grid.data(100)));
-    let blank = RootRequest::blank(RequestId([7; 16]), grid.epoch(), root.key.clone());
-    let request = RootRequest { delete: Some(Deletion::of(&root)), ..blank };
+    let request = RootRequest::new(RequestId([7; 16]), grid.epoch(), root.key.clone(), Deletion::of(&root));
     grid.delete("old");
     grid.hold(Leg::Request, |_, _: WriteRoot| true);
     let writing = grid.begin_root_at(&peers[1], request);

@@ -78,8 +78,7 @@ fn a_root_request_whose_client_has_hung_up_is_not_sent_again() {
         grid.wait_until_healthy();
         let (peers, key) = (grid.peers(), format!("key-{id}").parse::<Key>().unwrap());
         let gateway = &peers[5];
-        let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
-        let request = RootRequest { retain: Some(Retention::of(receipt)), ..blank };
+        let request = RootRequest::new(RequestId([id; 16]), receipt.epoch, key.clone(), Retention::of(receipt));
         grid.strike(&peers[..1], ProcessFault::Kill);
         let made = grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| is_awaited).await);
         grid.calm();

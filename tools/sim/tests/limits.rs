@@ -113,8 +113,8 @@ fn r19_a_hold_can_be_lifted_for_as_long_as_a_version_can_be_deleted() {
     grid.hold(Leg::Request, |_, _: Checkpointing| true);
     let root = grid.back_up("held", &grid.data(100));
     let hold = |id, root: &Root, until_ms| {
-        let blank = RootRequest::blank(RequestId([id; 16]), grid.epoch(), root.key.clone());
-        let request = RootRequest { amend: Some(Amendment::hold(root, until_ms)), ..blank };
+        let request =
+            RootRequest::new(RequestId([id; 16]), grid.epoch(), root.key.clone(), Amendment::hold(root, until_ms));
         grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await)
     };
     let held = hold(1, &root, u64::MAX).unwrap().unwrap();

@@ -3,17 +3,12 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, Deletion, Error, Lock, NewToken, QueryIntent, RequestId, Retention, Role, Root, RootRequest, Serial,
-    Until,
+    AdminCommand, Deletion, Error, NewToken, QueryIntent, RequestId, Retention, Role, Root, RootRequest, Serial, Until,
 };
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
 const LENGTH: Duration = Duration::from_secs(120);
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
-
-fn request(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
-    RootRequest::blank(RequestId([id; 16]), grid.epoch(), root.key.clone())
-}
 
 fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {
     grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request.clone(), &|| true).await)
@@ -25,9 +20,8 @@ fn lock(grid: &SimGrid, name: &str) -> Root {
     let answer = grid
         .call(&grid.peers()[0], async |gateway| gateway.query(vec![tree.address], QueryIntent::Find).await)
         .unwrap()[0];
-    let retain = answer.receipt().copied().map(Retention::of);
-    let (key, lock) = (name.parse().unwrap(), Some(Lock { version: None, until: Until::After(LENGTH) }));
-    send(grid, &RootRequest { key, retain, lock, ..request(grid, &tree, 0) }).unwrap().unwrap()
+    let retention = Retention { lock: Some(Until::After(LENGTH)), ..Retention::of(*answer.receipt().unwrap()) };
+    send(grid, &RootRequest::new(RequestId([0; 16]), grid.epoch(), name.parse().unwrap(), retention)).unwrap().unwrap()
 }
 
 fn is_kept(grid: &SimGrid, root: &Root) -> bool {
@@ -35,7 +29,7 @@ fn is_kept(grid: &SimGrid, root: &Root) -> bool {
 }
 
 fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
-    RootRequest { delete: Some(Deletion::Through(root.version)), ..request(grid, root, id) }
+    RootRequest::new(RequestId([id; 16]), grid.epoch(), root.key.clone(), Deletion::Through(root.version))
 }
 
 fn restart_all(grid: &SimGrid, clock_error_ms: i64) {

@@ -169,8 +169,8 @@ async fn r19_a_peer_refuses_just_the_manifests_that_it_could_not_read_back() {
 
 fn root_request(key: &str, receipt: Receipt) -> RootRequest {
     let (id, key, epoch) = (RequestId([0; 16]), key.parse().unwrap(), receipt.epoch);
-    let retain = Some(Retention::of(receipt));
-    RootRequest { retain, ..RootRequest::blank(id, epoch, key) }
+    let retain = Retention::of(receipt);
+    RootRequest::new(id, epoch, key, retain)
 }
 
 #[test]

@@ -294,13 +294,9 @@ fn a_new_domain_takes_the_place_of_one_that_has_neither_a_token_nor_a_backup() {
         let address = Block::leaf(data.clone()).address(gateway.hello().await?.salt);
         let block = NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data) };
         let receipt = gateway.write(vec![block], Pace::Prompt).await?[0];
-        let retain = Some(Retention::of(receipt));
+        let retain = Retention::of(receipt);
         gateway
-            .commit(
-                Vec::new(),
-                RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, "a".parse()?) },
-                &|| true,
-            )
+            .commit(Vec::new(), RootRequest::new(RequestId([1; 16]), receipt.epoch, "a".parse()?, retain), &|| true)
             .await
     })
     .unwrap();

@@ -7,7 +7,7 @@ use gridvault_api::{Completeness, Facts, Retention, Root};
 use gridvault_block::Receipt;
 
 use super::{Pending, Put, invalid, upload::Upload};
-use crate::{Change, Download, Error, Result};
+use crate::{Download, Error, Result};
 
 impl Put<'_> {
     /// Fails unless `root` is whole, and has the same data as the tree under `top`.
@@ -42,8 +42,7 @@ impl Put<'_> {
         if !have_same_data(with_spare.get(0..root.bytes), stored()).await? {
             return Err(differs);
         }
-        let retain = Some(retention(upload.top_receipt(top).await?));
-        client.change(&key, Change { retain, ..Change::default() }).await?;
+        client.change(&key, retention(upload.top_receipt(top).await?)).await?;
         Err(Error::Broken(format!(
             "its deltas have lost bases, which no data can heal. But version {} restores again, from a spare of this data \
              that is kept for as long as it is. `gridvault verify` still names it, and `sync` cannot copy it",

@@ -31,7 +31,7 @@ use super::{
     upload::Upload,
 };
 use crate::{
-    Change, Error, Options, Progress, Result,
+    Error, Options, Progress, Result,
     session::{POSTPONE_EVERY, Session},
     unfinished::{Adopter, pays_for},
 };
@@ -161,9 +161,9 @@ impl<'a> Keeper<'a> {
         let facts = Facts { completeness: Completeness::Unfinished, new_percent, ..Facts::of(options.kind) };
         let series = options.series.clone();
         let retention = Retention { facts, metadata, series, salt: Some(*salt), ..Retention::of(top) };
-        let retain = Some(client.seal(key, *salt, *began_ms, retention));
+        let retention = client.seal(key, *salt, *began_ms, retention);
         let _writing = self.writing.lock().await;
-        client.change(key, Change { retain, ..Change::default() }).await?;
+        client.change(key, retention).await?;
         self.free_predecessor().await;
         Ok(())
     }

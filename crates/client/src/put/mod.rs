@@ -69,8 +69,8 @@ use futures::{
     stream,
 };
 use gridvault_api::{
-    self as api, Completeness, Deletion, Facts, Key, Kind, Lock, MAX_METADATA_BYTES, Placement, Retention, Root,
-    Series, SignedTime, Until, Version, WriteOrder,
+    self as api, Completeness, Deletion, Facts, Key, Kind, MAX_METADATA_BYTES, Placement, Retention, Root, Series,
+    SignedTime, Until, Version, WriteOrder,
 };
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
@@ -520,7 +520,6 @@ impl Put<'_> {
         if let Some(root) = &self.options.heal {
             return self.check_healed(root, upload, top).boxed().await.map(|()| root.clone());
         }
-        let lock = self.options.lock.map(|until| Lock { version: None, until });
         let mut facts = self.facts(receipt.subtree.bytes);
         // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
         if let Some(started) = self.options.started.filter(|it| it.elapsed() > roots::START_SLACK)
@@ -537,17 +536,19 @@ impl Put<'_> {
             let change = || {
                 receipt = top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
                 let PutOptions { metadata, began, .. } = self.options;
-                let retain = Some(Retention {
+                let retention = Retention {
                     facts: facts.clone(),
                     metadata: metadata.clone(),
                     began: began.get().copied(),
                     salt: Some(self.salt),
                     series: self.options.series.clone(),
+                    replaces: delete,
+                    lock: self.options.lock,
                     ..Retention::of(receipt)
-                });
-                let retain = retain.map(|it| self.session.client.seal(self.key, self.salt, self.began_ms, it));
+                };
+                let retention = self.session.client.seal(self.key, self.salt, self.began_ms, retention);
                 let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(upload));
-                Change { retain, delete, lock, blocks, ..Change::default() }
+                Change { blocks, ..retention.into() }
             };
             match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),

@@ -12,7 +12,7 @@ use super::{
     listing::{Listed, ids, tombstones},
     series::Series,
 };
-use crate::{Change, Error, Result};
+use crate::{Error, Result};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
@@ -137,8 +137,8 @@ impl Run<'_> {
         spared.iter().for_each(|&(copy, why)| (self.report)(why(copy.clone())));
         let displacements = Displacement::all_of(going, successors);
         for (displacement, copies) in displacements.into_iter().zip(going.chunks(api::MAX_DISPLACED)) {
-            let displace = Some(Displacement { is_copied: true, ..displacement }.into());
-            match self.target.send_deletion(&copies[0].key, Change { displace, ..Change::default() }).await {
+            let displace = Displacement { is_copied: true, ..displacement };
+            match self.target.send_deletion(&copies[0].key, displace.into()).await {
                 Ok(()) => copies.iter().for_each(|&copy| (self.report)(Synced::Deleted(copy.clone()))),
                 // A successor has just gone. The next run judges again.
                 Err(Error::Refused(api::Error::Conflict)) => break,

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::Run;
 use crate::{
-    Change, Chunking, Result,
+    Chunking, Result,
     put::Detour,
     session::Session,
     unfinished::{Adopter, pays_for},
@@ -90,6 +90,5 @@ async fn write(run: &Run<'_>, key: &Key, mut orphans: Vec<Receipt>) -> Result<()
     let top =
         Adopter { session, salt: run.to.salt, receipts: &run.receipts, sent_bytes, detour }.tree_over(orphans).await?;
     let facts = Facts { completeness: Completeness::Unfinished, ..Facts::default() };
-    let retain = Some(Retention { facts, ..Retention::of(top) });
-    run.target.change(key, Change { retain, ..Change::default() }).await.map(drop)
+    run.target.change(key, Retention { facts, ..Retention::of(top) }).await.map(drop)
 }

@@ -3,7 +3,7 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Facts, Lock, Neighbours, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Facts, Neighbours, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -14,7 +14,7 @@ use super::{
     trees::Tree,
     unfinished::Unfinished,
 };
-use crate::{Change, Error, Result, session::MAX_TRIES};
+use crate::{Error, Result, session::MAX_TRIES};
 
 /// How many trees of one key are copied at once. Their roots are written one by one, so that they keep their numbers.
 const TREES_AT_ONCE: usize = 4;
@@ -74,19 +74,18 @@ impl Run<'_> {
         Err(failure)
     }
 
-    fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Change {
-        let retention = Retention {
+    fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Retention {
+        Retention {
             facts: Facts { awaits_source: !has_passed(root, self.heard_ms), ..facts_of_copy(root, &self.from) },
             series: Some(root.series.clone()),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),
             salt: Some(root.salt),
             neighbours,
+            lock: (root.locked_until_ms > 0).then_some(Until::At { time_ms: root.locked_until_ms }),
+            held_until_ms: root.held_until_ms,
             ..Retention::of(receipt)
-        };
-        let lock = Lock { version: None, until: Until::At { time_ms: root.locked_until_ms } };
-        let lock = (root.locked_until_ms > 0).then_some(lock);
-        Change { retain: Some(retention), lock, held_until_ms: root.held_until_ms, ..Change::default() }
+        }
     }
 
     /// A copy's lock does not go back to the original once it has ended.
@@ -115,7 +114,7 @@ impl Run<'_> {
     }
 
     pub async fn amend(&self, copy: &Root, amendment: Amendment) -> Result<()> {
-        self.target.change(&copy.key, Change { amend: Some(amendment), ..Change::default() }).await.map(drop)
+        self.target.change(&copy.key, amendment).await.map(drop)
     }
 
     /// Names the locks that still last, but for those that the source's domain would give to any version.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{future::join_all, stream};
 use gridvault_api::{self as api, Key, Placement, Retention, Root};
 use gridvault_block::{Block, Child, Epoch, Height, Home, MAX_DATA_BYTES, Subtree};
-use gridvault_client::{Change, Chunking, Client, Error, Options, Piece, PutOptions, Stored};
+use gridvault_client::{Chunking, Client, Error, Options, Piece, PutOptions, Stored};
 
 use crate::{
     grid::{Fault, Grid},
@@ -190,8 +190,8 @@ async fn r10_a_base_that_has_a_leaf_at_two_homes_is_healed_at_both() {
     let second = back_up(&client, "second", None, &half).await.root;
     grid.state().blocks.extend(hidden);
     let receipt = client.splice(&ledger(), vec![(first, 0..u64::MAX), (second, 0..u64::MAX)]).await.unwrap();
-    let retain = Some(Retention::of(receipt));
-    let old = client.change(&ledger(), Change { retain, ..Change::default() }).await.unwrap().unwrap();
+    let retain = Retention::of(receipt);
+    let old = client.change(&ledger(), retain).await.unwrap().unwrap();
 
     grid.state().blocks.retain(|_, (block, _)| !block.children.is_empty());
     grid.state().suspects_a_loss = true;

@@ -168,7 +168,8 @@ impl State {
     }
 
     fn write_root(&mut self, request: RootRequest) -> Result<Option<Root>> {
-        let RootRequest { id, epoch, key, retain, delete, .. } = request;
+        let (retain, delete) = (request.retention().cloned(), request.deletion());
+        let RootRequest { id, epoch, key, .. } = request;
         // As in a real grid, answers outlast their requests by one epoch.
         if !self.epoch.honours(epoch.next()) {
             return Err(Error::Expired);

@@ -13,7 +13,7 @@ use futures::{
 };
 use gridvault_api::{self as api, Key, Retention, Root};
 use gridvault_block::Home;
-use gridvault_client::{Change, Chunking, Client, Error, Options, Part, Piece, PutOptions, Result};
+use gridvault_client::{Chunking, Client, Error, Options, Part, Piece, PutOptions, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -173,8 +173,8 @@ async fn put_file(client: &Client, data: &[u8]) -> Result<Root> {
 /// Stores parts at the same time and then splices them, as an S3 upload does.
 async fn put_in_parts(client: &Client, mut dice: Dice, data: &[u8]) -> Result<Root> {
     let retain = async |key: Key, receipt| {
-        let retain = Some(Retention::of(receipt));
-        Ok(client.change(&key, Change { retain, ..Change::default() }).await?.unwrap())
+        let retain = Retention::of(receipt);
+        Ok(client.change(&key, retain).await?.unwrap())
     };
     let part_bytes = 1 + data.len() / (1 + dice.below(5));
     let parts = data.chunks(part_bytes).enumerate().map(|(number, part)| {

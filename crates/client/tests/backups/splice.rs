@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use gridvault_api::{Retention, Root};
-use gridvault_client::{Change, Client};
+use gridvault_client::Client;
 
 use super::{Grid, ledger, noise, put};
 
 async fn splice(client: &Client, stretches: Vec<(Root, Range<u64>)>) -> Root {
     let receipt = client.splice(&ledger(), stretches).await.unwrap();
-    let retain = Some(Retention::of(receipt));
-    client.change(&ledger(), Change { retain, ..Change::default() }).await.unwrap().unwrap()
+    let retain = Retention::of(receipt);
+    client.change(&ledger(), retain).await.unwrap().unwrap()
 }
 
 async fn splice_parts(client: &Client, data: &[u8], part_bytes: usize) -> Root {

@@ -88,10 +88,12 @@ impl Grid {
                 self.write(backup, &[top], &trees.try_collect::<Vec<_>>().await?, Pace::Bulk).await?[0]
             }
         };
-        let request = RootRequest {
-            retain: Some(Retention::of(receipt)),
-            ..RootRequest::blank(RequestId(rand::random()), receipt.epoch, format!("many-blocks/{backup}").parse()?)
-        };
+        let request = RootRequest::new(
+            RequestId(rand::random()),
+            receipt.epoch,
+            format!("many-blocks/{backup}").parse()?,
+            Retention::of(receipt),
+        );
         self.call(backup, |gateway| gateway.commit(Vec::new(), request.clone(), &|| true)).await.map(drop)
     }
 

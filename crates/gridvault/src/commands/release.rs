@@ -2,7 +2,6 @@
 
 use anyhow::Context;
 use gridvault_api::{Amendment, Key};
-use gridvault_client::Change;
 
 use super::{
     console::{named, note, shown},
@@ -29,8 +28,7 @@ pub async fn run(grid: &GridArgs, Args { key, version, domain }: Args) -> anyhow
             Some(_) => scope.look_up_even_a_marker(&key, version).await?,
             None => scope.look_up(&key, None).await?,
         };
-        let amend = Some(Amendment::hold(&root, 0));
-        scope.unconfined.change(&key, Change { amend, ..Change::default() }).await.map(|_| root)
+        scope.unconfined.change(&key, Amendment::hold(&root, 0)).await.map(|_| root)
     };
     let root = release.await.with_context(|| format!("cannot release {}", shown(&key)))?;
     note(format_args!("{} is under no hold", named(&root)));

@@ -13,9 +13,9 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Displacement, Error, Grant,
-    Key, ListRequest, Lock, NewBlock, NewToken, Pace, QueryIntent, RequestId, Retention, Role, Root, RootRequest,
-    Serial, Token, TokenKey, Until, Version,
+    Action, AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, Deletion, Displacement,
+    Error, Grant, Key, ListRequest, NewBlock, NewToken, Pace, QueryIntent, RequestId, Retention, Role, Root,
+    RootRequest, Serial, Token, TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -53,26 +53,12 @@ fn block(salt: Salt, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> 
     vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data) }]
 }
 
-fn retention(name: &str, receipt: Receipt) -> RootRequest {
-    let (id, retain) = (RequestId(rand::random()), Some(Retention::of(receipt)));
-    RootRequest {
-        displace: None,
-        refusal: None,
-        id,
-        epoch: receipt.epoch,
-        key: key(name),
-        retain,
-        delete: None,
-        only_if: None,
-        lock: None,
-        held_until_ms: 0,
-        amend: None,
-        ticket: None,
-    }
+fn request(name: &str, receipt: Receipt, action: impl Into<Action>) -> RootRequest {
+    RootRequest::new(RequestId(rand::random()), receipt.epoch, key(name), action)
 }
 
-fn deletion(name: &str, receipt: Receipt, delete: Deletion) -> RootRequest {
-    RootRequest { retain: None, delete: Some(delete), ..retention(name, receipt) }
+fn retention(name: &str, receipt: Receipt) -> RootRequest {
+    request(name, receipt, Retention::of(receipt))
 }
 
 fn refusal<T>(outcome: Result<T, Error>) -> Option<Error> {
@@ -91,9 +77,9 @@ async fn try_everything(
     name: &str,
 ) -> Vec<(&'static str, Role, Option<Error>)> {
     let (first, all) = (Version(1), Deletion::Through(Version(u64::MAX)));
-    let bare = || RootRequest { retain: None, ..retention(name, leaf) };
-    let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
-    let amend = Some(Amendment {
+    let until = Until::At { time_ms: 1 };
+    let lock = |version| request(name, leaf, Action::Lock { version, until });
+    let amend = Amendment {
         is_copied: false,
         disowns: false,
         vouches: false,
@@ -102,8 +88,8 @@ async fn try_everything(
         was: Bytes::new(),
         annotation: Bytes::new(),
         held_until_ms: 0,
-    });
-    let marker = Some(Retention::from_marks(leaf, "gvo\x01\x01".into()));
+    };
+    let marker = Retention::from_marks(leaf, "gvo\x01\x01".into());
     let root = async |request| refusal(gateway.commit(Vec::new(), request, &|| true).await);
     let mut tried = vec![
         ("hello", Role::Watch, refusal(gateway.hello().await)),
@@ -119,15 +105,23 @@ async fn try_everything(
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
         ("postpone", Role::Append, refusal(gateway.postpone(leaf.epoch).await)),
         ("retain", Role::Append, root(retention(name, leaf)).await),
-        ("retain and lock", Role::Append, root(RootRequest { lock: lock(None), ..retention(name, leaf) }).await),
-        ("lock its own", Role::Append, root(RootRequest { lock: lock(Some(Version(2))), ..bare() }).await),
-        ("lock another's", Role::Write, root(RootRequest { lock: lock(Some(first)), ..bare() }).await),
-        ("amend", Role::Admin, root(RootRequest { amend, ..bare() }).await),
+        (
+            "retain and lock",
+            Role::Append,
+            root(request(name, leaf, Retention { lock: Some(until), ..Retention::of(leaf) })).await,
+        ),
+        ("lock its own", Role::Append, root(lock(Version(2))).await),
+        ("lock another's", Role::Write, root(lock(first)).await),
+        ("amend", Role::Admin, root(request(name, leaf, amend)).await),
         ("reserved key", Role::Admin, root(retention(".gridvault/test", leaf)).await),
-        ("delete marker", Role::Write, root(RootRequest { retain: marker, ..bare() }).await),
-        ("delete one", Role::Write, root(deletion(name, leaf, Deletion::Only(first))).await),
-        ("replace", Role::Write, root(RootRequest { delete: Some(all), ..retention(name, leaf) }).await),
-        ("delete all", Role::Write, root(deletion(name, leaf, all)).await),
+        ("delete marker", Role::Write, root(request(name, leaf, marker)).await),
+        ("delete one", Role::Write, root(request(name, leaf, Deletion::Only(first))).await),
+        (
+            "replace",
+            Role::Write,
+            root(request(name, leaf, Retention { replaces: Some(all), ..Retention::of(leaf) })).await,
+        ),
+        ("delete all", Role::Write, root(request(name, leaf, all)).await),
     ];
     let (prefix, name, node) = (String::new(), format!("made-for-{name}"), || "no-such-node".to_owned());
     let token = NewToken {
@@ -275,8 +269,10 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
 
     // Under the same name, another domain neither hides a backup nor deletes it.
     for name in ["r", "plain"] {
-        let all = Some(Deletion::Through(Version(u64::MAX)));
-        blue.commit(Vec::new(), RootRequest { delete: all, ..retention(name, own) }, &|| true).await.unwrap();
+        let all = Deletion::Through(Version(u64::MAX));
+        blue.commit(Vec::new(), request(name, own, Retention { replaces: Some(all), ..Retention::of(own) }), &|| true)
+            .await
+            .unwrap();
     }
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
     for restored in [grid.run_as("red", "get r"), grid.run("get plain --domain default"), grid.run("get b")] {
@@ -308,18 +304,18 @@ async fn a_lock_binds_everybody_until_it_ends() {
     }
     let admin = grid.gateway();
     let leaf = admin.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
-    let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
+    let locked = Version(2);
     let before = admin.look_up(key("ledger"), Some(locked)).await.unwrap();
-    let amend = Some(Amendment { annotation: "junk".into(), ..Amendment::hold(&before, 0) });
-    let after = admin.commit(Vec::new(), RootRequest { amend, ..bare() }, &|| true).await.unwrap();
+    let amend = Amendment { annotation: "junk".into(), ..Amendment::hold(&before, 0) };
+    let after = admin.commit(Vec::new(), request("ledger", leaf, amend), &|| true).await.unwrap();
     assert_eq!(after, Some(Root { annotation: "junk".into(), ..before }));
     let log = String::from_utf8(grid.run("log --by admin").succeeds().stdout).unwrap();
     assert!(log.contains("changed the annotation of ledger version 2"), "{log}");
-    let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
-    assert!(is_denied(admin.commit(Vec::new(), RootRequest { lock: lift, ..bare() }, &|| true).await));
-    assert!(is_denied(admin.commit(Vec::new(), deletion("ledger", leaf, Deletion::Only(locked)), &|| true).await));
-    let extension = Some(Lock { version: Some(locked), until: HOUR });
-    client.commit(Vec::new(), RootRequest { lock: extension, ..bare() }, &|| true).await.unwrap();
+    let lift = Action::Lock { version: locked, until: Until::At { time_ms: 0 } };
+    assert!(is_denied(admin.commit(Vec::new(), request("ledger", leaf, lift), &|| true).await));
+    assert!(is_denied(admin.commit(Vec::new(), request("ledger", leaf, Deletion::Only(locked)), &|| true).await));
+    let extension = Action::Lock { version: locked, until: HOUR };
+    client.commit(Vec::new(), request("ledger", leaf, extension), &|| true).await.unwrap();
     assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
 
     grid.run_as("client", "put ledger --allow-empty").succeeds();
@@ -333,11 +329,9 @@ async fn a_lock_binds_everybody_until_it_ends() {
 
     // Roots cannot be piled up without end, and others are not kept out by the attempt.
     let leaf = client.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
-    let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
+    let retain = Retention::from_marks(leaf, vec![0; 8 << 10].into());
     let mut taken = 0;
-    while !is_denied(
-        client.commit(Vec::new(), RootRequest { retain: retain.clone(), ..retention("pile", leaf) }, &|| true).await,
-    ) {
+    while !is_denied(client.commit(Vec::new(), request("pile", leaf, retain.clone()), &|| true).await) {
         taken += 1;
         assert!(taken <= 8);
     }
@@ -375,7 +369,7 @@ async fn a_refused_deletion_is_logged_for_a_reader_too_and_wherever_it_names_the
         },
         Displacement { versions, successors_elsewhere: foreign, ..Default::default() },
     ] {
-        let request = RootRequest { retain: None, displace: Some(displace.into()), ..retention("own/db", leaf) };
+        let request = request("own/db", leaf, displace);
         assert!(matches!(confined.commit(Vec::new(), request, &|| true).await, Err(Error::Denied(_))));
     }
     for name in ["by-read", "foreign", "own/db"] {
@@ -401,11 +395,9 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
     enemy.commit(Vec::new(), retention(&name, leaf), &|| true).await.unwrap();
     // Not repeated: a request that finds no room is told to try again, and those answers are counted.
     let delete = |only_if| {
-        enemy.0.commit(
-            Vec::new(),
-            RootRequest { only_if, ..deletion(&name, leaf, Deletion::Only(Version(1))) },
-            &|| true,
-        )
+        enemy
+            .0
+            .commit(Vec::new(), RootRequest { only_if, ..request(&name, leaf, Deletion::Only(Version(1))) }, &|| true)
     };
     let answers = futures::future::join_all((0..200).map(|_| delete(Some(Condition::Absent)))).await;
     // Each conflict is remembered, with its key.
@@ -435,12 +427,9 @@ async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() 
     assert!(is_invalid(refusal(grid.gateway().execute(revocation).await)));
 
     // Some keys have so many versions that their supernodes must be asked twice for one page.
-    let retain = Some(Retention::from_marks(leaf, vec![0; 8 << 10].into()));
+    let retain = Retention::from_marks(leaf, vec![0; 8 << 10].into());
     for name in (0..400).map(|number| format!("pile/{:03}", if number % 2 == 0 { number } else { number % 4 })) {
-        client
-            .commit(Vec::new(), RootRequest { retain: retain.clone(), ..retention(&name, leaf) }, &|| true)
-            .await
-            .unwrap();
+        client.commit(Vec::new(), request(&name, leaf, retain.clone()), &|| true).await.unwrap();
     }
     let (mut request, mut listed) = (ListRequest { all_versions: true, ..ListRequest::default() }, Vec::new());
     loop {
@@ -571,8 +560,8 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
         }
     }
 
-    let retain = Some(Retention::from_marks(own, vec![0; 8 << 10].into()));
-    let pile = |number: u32| RootRequest { retain: retain.clone(), ..retention(&format!("pile/{}", number / 16), own) };
+    let retain = Retention::from_marks(own, vec![0; 8 << 10].into());
+    let pile = |number: u32| request(&format!("pile/{}", number / 16), own, retain.clone());
     let mut taken = 0;
     while enemy.commit(Vec::new(), pile(taken), &|| true).await != Err(Error::Full) {
         taken += 1;
@@ -596,8 +585,8 @@ async fn a_planted_directory_of_endless_repetitions_stops_neither_expire_nor_ver
         top = hostile.write(block(salt, "", &vec![top; children]), Pace::Prompt).await.unwrap()[0];
     }
     for _ in 0..2 {
-        let retain = Some(Retention::from_marks(top, gridvault_directory::MARK.into()));
-        hostile.commit(Vec::new(), RootRequest { retain, ..retention("planted", top) }, &|| true).await.unwrap();
+        let retain = Retention::from_marks(top, gridvault_directory::MARK.into());
+        hostile.commit(Vec::new(), request("planted", top, retain), &|| true).await.unwrap();
     }
     grid.command("expire --keep-last 1 --now").argument("").run().succeeds();
     assert_eq!(grid.versions("db"), [3]);

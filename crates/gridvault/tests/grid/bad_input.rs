@@ -92,9 +92,13 @@ async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
     let grid = Grid::up("");
     let (gateway, salt) = (grid.gateway(), grid.salt().await);
     let leaf = gateway.write(vec![block(salt, "leaf", &[])], Pace::Prompt).await.unwrap()[0];
-    let request = |id, receipt, metadata: Vec<u8>| RootRequest {
-        retain: Some(Retention::from_marks(receipt, metadata.into())),
-        ..RootRequest::blank(RequestId([id; 16]), leaf.epoch, "key".parse().unwrap())
+    let request = |id, receipt, metadata: Vec<u8>| {
+        RootRequest::new(
+            RequestId([id; 16]),
+            leaf.epoch,
+            "key".parse().unwrap(),
+            Retention::from_marks(receipt, metadata.into()),
+        )
     };
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
     assert_invalid("root of nothing", gateway.commit(Vec::new(), request(1, nothing, vec![]), &|| true).await);

@@ -362,9 +362,15 @@ async fn a_backup_that_records_no_order_expires_only_if_its_date_is_trusted() {
     for night in 1..=2 {
         let receipt =
             gateway.query(vec![source.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
-        let blank = RootRequest::blank(RequestId([night; 16]), receipt.epoch, format!("db/{night}").parse().unwrap());
-        let retain = Some(Retention::of(receipt));
-        gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
+        let retain = Retention::of(receipt);
+        gateway
+            .commit(
+                Vec::new(),
+                RootRequest::new(RequestId([night; 16]), receipt.epoch, format!("db/{night}").parse().unwrap(), retain),
+                &|| true,
+            )
+            .await
+            .unwrap();
     }
     let left = || [1, 2].map(|night| grid.versions(&format!("db/{night}")).len());
     let said = grid.run("expire db --together --keep-last 1").succeeds().stderr;

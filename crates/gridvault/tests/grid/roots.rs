@@ -19,8 +19,14 @@ async fn empty_tree(grid: &Grid, gateway: &Retrying) -> Receipt {
 }
 
 async fn write(gateway: &Retrying, name: &str, retention: Retention) -> Result<Root, Error> {
-    let blank = RootRequest::blank(RequestId(rand::random()), retention.receipt.epoch, key(name));
-    Ok(gateway.commit(Vec::new(), RootRequest { retain: Some(retention), ..blank }, &|| true).await?.unwrap())
+    Ok(gateway
+        .commit(
+            Vec::new(),
+            RootRequest::new(RequestId(rand::random()), retention.receipt.epoch, key(name), retention),
+            &|| true,
+        )
+        .await?
+        .unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]

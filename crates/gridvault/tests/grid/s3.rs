@@ -520,9 +520,11 @@ fn several_null_versions_of_an_older_release_go_by_their_numbers_and_take_no_bac
         let receipt =
             gateway.query(vec![root.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
         for id in [1, 2] {
-            let retain = Some(Retention::from_marks(receipt, [b"gvo\x01\0\x01", &[0; 32][..]].concat().into()));
-            let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, key.clone());
-            gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
+            let retain = Retention::from_marks(receipt, [b"gvo\x01\0\x01", &[0; 32][..]].concat().into());
+            gateway
+                .commit(Vec::new(), RootRequest::new(RequestId([id; 16]), receipt.epoch, key.clone(), retain), &|| true)
+                .await
+                .unwrap();
         }
     });
     let ids = shell.run(
@@ -547,9 +549,20 @@ fn a_version_that_falsely_says_it_is_alone_takes_no_backup_along() {
             let model = thief.look_up("web/model".parse().unwrap(), None).await.unwrap();
             let receipt =
                 thief.query(vec![model.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
-            let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, format!("web/{name}").parse().unwrap());
-            let retain = Some(Retention { facts: model.facts, metadata: model.metadata, ..Retention::of(receipt) });
-            thief.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
+            let retain = Retention { facts: model.facts, metadata: model.metadata, ..Retention::of(receipt) };
+            thief
+                .commit(
+                    Vec::new(),
+                    RootRequest::new(
+                        RequestId([id; 16]),
+                        receipt.epoch,
+                        format!("web/{name}").parse().unwrap(),
+                        retain,
+                    ),
+                    &|| true,
+                )
+                .await
+                .unwrap();
         });
     }
     shell.run("for night in 1 2; do echo new | aws s3 cp - s3://web/overwritten; done; aws s3 rm s3://web/deleted");
@@ -569,8 +582,12 @@ fn an_append_token_can_neither_take_the_id_null_nor_shield_an_object_from_its_de
         // Null, alone, and alone in a longer spelling.
         for (id, naming) in [(1, &b"\x01"[..]), (2, b"\x02"), (3, b"\x82\0")] {
             let metadata = [&model.metadata[..5], naming, &model.metadata[6..]].concat().into();
-            let blank = RootRequest::blank(RequestId([id; 16]), receipt.epoch, "web/a".parse().unwrap());
-            let request = RootRequest { retain: Some(Retention::from_marks(receipt, metadata)), ..blank };
+            let request = RootRequest::new(
+                RequestId([id; 16]),
+                receipt.epoch,
+                "web/a".parse().unwrap(),
+                Retention::from_marks(receipt, metadata),
+            );
             outcomes.push(thief.commit(Vec::new(), request, &|| true).await);
         }
         outcomes
@@ -643,9 +660,15 @@ fn what_another_program_said_of_a_backup_is_never_replaced_or_lost() {
     runtime.block_on(async {
         let (gateway, key) = (grid.gateway(), "web/home".parse::<Key>().unwrap());
         let root = gateway.look_up(key.clone(), None).await.unwrap();
-        let amend = Some(Amendment { annotation: "another's".into(), ..Amendment::hold(&root, 0) });
-        let blank = RootRequest::blank(RequestId([1; 16]), gateway.hello().await.unwrap().epoch, key);
-        gateway.commit(Vec::new(), RootRequest { amend, ..blank }, &|| true).await.unwrap();
+        let amend = Amendment { annotation: "another's".into(), ..Amendment::hold(&root, 0) };
+        gateway
+            .commit(
+                Vec::new(),
+                RootRequest::new(RequestId([1; 16]), gateway.hello().await.unwrap().epoch, key, amend),
+                &|| true,
+            )
+            .await
+            .unwrap();
     });
     shell.run(
         r#"refused() { grep InvalidObjectState <(aws "$@" 2>&1); }

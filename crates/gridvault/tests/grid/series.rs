@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{BlockApi, Facts, Retention};
-use gridvault_client::{Change, Client, Options};
+use gridvault_client::{Client, Options};
 
 use crate::{harness::Grid, odd_files::assert_prints};
 
@@ -127,8 +127,8 @@ async fn a_mount_at_or_above_the_top_is_missed_after_a_backup_by_0_2_0() {
         let (_, before) = root.metadata.split_last().unwrap();
         let metadata = root.metadata.slice(..=before.iter().rposition(|byte| *byte < 0x80).unwrap());
         let facts = Facts { has_no_mounts: false, mount_above: 0, place: None, ..root.facts };
-        let retain = Some(Retention { facts, metadata, ..Retention::of(*answers[0].receipt().unwrap()) });
-        client.change(&old.parse().unwrap(), Change { retain, ..Change::default() }).await.unwrap();
+        let retain = Retention { facts, metadata, ..Retention::of(*answers[0].receipt().unwrap()) };
+        client.change(&old.parse().unwrap(), retain).await.unwrap();
     }
 
     // Each states a series of its own, so that only its key's version counts.

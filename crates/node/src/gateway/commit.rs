@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use gridvault_api::{Error, IsAwaited, NewBlock, Result, Retention, Root, RootRequest, write_carried};
+use gridvault_api::{Action, Error, IsAwaited, NewBlock, Result, Retention, Root, RootRequest, write_carried};
 use gridvault_block::Receipt;
 use gridvault_wire::leader::WriteRoot;
 
 use super::{
-    Gateway, bases, check_root_request,
+    Gateway, bases,
     router::supernode_of,
     scatter::{has_only_waited_its_turn, has_successor},
 };
@@ -22,23 +22,28 @@ impl Gateway {
         is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>> {
         let map = self.router.map.current()?;
-        check_root_request(&request)?;
-        if let Some(salt) = request.retain.as_ref().and_then(|retention| retention.salt)
+        request.check()?;
+        if let Some(salt) = request.retention().and_then(|retention| retention.salt)
             && !map.salts_of(self.grant.domain).any(|own| own == salt)
         {
             return Err(Error::Invalid("this domain does not have that salt; see `domain set --copies-from`".into()));
         }
-        if let Some(gridvault_api::Retention { began: Some(began), facts, .. }) = &mut request.retain {
+        if let Action::Retain(retention) = &mut request.action
+            && let Retention { began: Some(began), facts, .. } = &mut **retention
+        {
             began.check(&self.router.map.receipt_key(&map), self.grant.serial, &request.key)?;
             facts.is_unproved |= began.is_too_late();
             *began = began.moved_back();
         }
         let carried = BTreeSet::from_iter(blocks.iter().map(|block| block.address));
-        let named = blocks.iter().flat_map(|block| &block.children).chain(request.retain.iter().map(|it| &it.receipt));
+        let named = blocks
+            .iter()
+            .flat_map(|block| &block.children)
+            .chain(request.retention().into_iter().map(|it| &it.receipt));
         let stored = Vec::from_iter(named.filter(|receipt| !carried.contains(&receipt.address)).copied());
         stored.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
 
-        if let Some(displacement) = request.displace.as_ref().filter(|it| self.needs_a_ticket(it)) {
+        if let Some(displacement) = request.displacement().filter(|it| self.needs_a_ticket(it)) {
             return self.displace(&request, displacement, is_awaited).await.map(|()| None);
         }
 
@@ -47,7 +52,7 @@ impl Gateway {
         }
 
         let timing = self.meter.begin(|served| &mut served.roots);
-        let retained = request.retain.clone().map(|retention| (request.key.clone(), retention));
+        let retained = request.retention().cloned().map(|retention| (request.key.clone(), retention));
         let noting = async { self.trails().note(retained.as_ref()?).await.err() };
         let (checked, unnoted) = join(self.write_and_check(blocks, &stored, &mut request, is_awaited), noting).await;
         let checked = checked.and(unnoted.map_or(Ok(()), Err));
@@ -74,7 +79,7 @@ impl Gateway {
             error => error,
         });
         let root = root.inspect(|_| timing.succeeded([]))?;
-        if let Some(root) = root.as_ref().filter(|_| request.retain.is_some()) {
+        if let Some(root) = root.as_ref().filter(|_| request.retention().is_some()) {
             let is_large = root.bytes >= self.hint_from_bytes;
             bases::add_hints(&self.router, &self.hint_limiter, &self.grant, root, is_large).await;
         }
@@ -90,7 +95,7 @@ impl Gateway {
         is_awaited: IsAwaited<'_>,
     ) -> Result<()> {
         // It promises nothing, and what is built on it will be checked.
-        if request.retain.as_ref().is_some_and(Retention::is_unfinished) {
+        if request.retention().is_some_and(Retention::is_unfinished) {
             return write_carried(self, blocks, request).await;
         }
         // A write's acknowledgement is evidence for its block. What was stored before is checked meanwhile.
@@ -115,8 +120,7 @@ impl Gateway {
     }
 
     async fn send_root(&self, request: &RootRequest, is_awaited: IsAwaited<'_>) -> Result<Option<Root>> {
-        let write =
-            |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone(), ticket: request.ticket };
+        let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         while is_awaited() {
             let map = self.router.map.current()?;

@@ -6,7 +6,7 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
+    Action, AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
     IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Retention, Role,
     Root, RootRequest, RootTicket, Serial, Series, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
 };
@@ -155,14 +155,16 @@ impl BlockApi for Guard {
             self.0.lookout().note_refused_deletion(&request.key).await;
             return Err(denied);
         }
-        if request.amend.is_some() && grant.may_copy(&request.key).is_err() {
+        if request.amendment().is_some() && grant.may_copy(&request.key).is_err() {
             grant.require(Role::Admin, "amend a version")?;
         }
-        match request.retain.as_ref().and_then(|retention| retention.facts.origin.as_ref()) {
+        match request.retention().and_then(|retention| retention.facts.origin.as_ref()) {
             Some(_) => grant.may_copy(&request.key)?,
             None => grant.may_retain(&request.key)?,
         }
-        request.retain.iter_mut().try_for_each(|retention| check_series(grant, &request.key, retention))?;
+        if let Action::Retain(retention) = &mut request.action {
+            check_series(grant, &request.key, retention)?;
+        }
         self.0.commit(blocks, request, is_awaited).await
     }
 

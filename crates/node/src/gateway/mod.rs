@@ -37,10 +37,10 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo,
-    GridTime, IsAwaited, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED,
-    MAX_METADATA_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result,
-    Retention, Root, RootRequest, RootTicket, SignedTime, Status, StoredBlock, TokenKey, Version, WriteIntent,
+    AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, GridTime, IsAwaited,
+    Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_WRITE_BYTES, MAX_WRITE_COST,
+    NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Root, RootRequest, RootTicket, SignedTime, Status,
+    StoredBlock, TokenKey, Version, WriteIntent,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -581,53 +581,4 @@ fn check_derivation(blocks: &[Block]) -> Result<()> {
         )));
     }
     Ok(())
-}
-
-/// Checks that the request's fields make a valid combination, and are within their limits.
-fn check_root_request(request: &RootRequest) -> Result<()> {
-    let invalid = |why: &str| Err(Error::Invalid(why.into()));
-    let RootRequest { retain, delete, lock, amend, .. } = request;
-    let changes_versions = retain.is_some() || delete.is_some();
-    if let Some(displacement) = &request.displace {
-        let has_conditions = request.ticket.is_some() || request.only_if.is_some();
-        let is_alone =
-            !changes_versions && !has_conditions && lock.is_none() && amend.is_none() && request.held_until_ms == 0;
-        return if is_alone { displacement.check(&request.key) } else { invalid("a displacement comes alone") };
-    }
-    let only_releases = amend.as_ref().is_some_and(|amendment| {
-        let Amendment { version, was, annotation, held_until_ms, .. } = amendment;
-        *delete == Some(Deletion::Only(*version)) && *held_until_ms == 0 && was == annotation
-    });
-    if amend.is_some() && (retain.is_some() || lock.is_some() || delete.is_some() && !only_releases) {
-        return invalid("an amendment comes alone, or only lifts the hold on the one version that is deleted");
-    }
-    if amend.is_none() && !changes_versions && lock.is_none() {
-        return invalid("a root request must retain, delete or lock");
-    }
-    if lock.is_some_and(|lock| if lock.version.is_some() { changes_versions } else { retain.is_none() }) {
-        return invalid("a lock goes with a retention, or names a version and comes alone");
-    }
-    if request.held_until_ms > 0 && retain.is_none() {
-        return invalid("a hold goes with a retention, or is set by an amendment");
-    }
-    if retain.as_ref().is_some_and(Retention::is_unfinished)
-        && (delete.is_some() || lock.is_some() || request.held_until_ms > 0)
-    {
-        return invalid("an unfinished root deletes nothing, and cannot be locked or held");
-    }
-    match retain {
-        Some(copy) if copy.facts.origin.is_some() && delete.is_some() => return invalid("a copy deletes nothing"),
-        Some(own) if own.facts.origin.is_none() && !own.annotation.is_empty() => {
-            return invalid("only a copy comes with an annotation");
-        }
-        _ => {}
-    }
-    let amended = amend.iter().flat_map(|amendment| [amendment.was.len(), amendment.annotation.len()]);
-    if amended
-        .chain(retain.iter().flat_map(|it| [it.metadata_bytes(), it.annotation.len()]))
-        .any(|bytes| bytes > MAX_METADATA_BYTES)
-    {
-        return invalid(&format!("a root's metadata or annotation is over the limit of {MAX_METADATA_BYTES} bytes"));
-    }
-    retain.iter().try_for_each(|retention| retention.facts.check())
 }

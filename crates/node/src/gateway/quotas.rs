@@ -177,7 +177,7 @@ impl Gateway {
         let refusal = match settings.quota_bytes {
             // The root of a stored tree passes a full quota, so roots need a limit of their own.
             Some(quota_bytes)
-                if request.retain.is_some()
+                if request.retention().is_some()
                     && self.account().await.usage.root_bytes > quota_bytes.max(1 << 20)
                     && !self.is_a_way_out(request).await? =>
             {
@@ -200,13 +200,15 @@ impl Gateway {
         }
         match self.look_up(request.key.clone(), None).await {
             Err(Error::NotFound(_)) => Ok(false),
-            Ok(newest) if request.key.is_reserved() => Ok(request.delete.is_some_and(|it| it.names(newest.version))),
+            Ok(newest) if request.key.is_reserved() => {
+                Ok(request.deletion().is_some_and(|it| it.names(newest.version)))
+            }
             newest => Ok(!newest?.is_delete_marker()),
         }
     }
 
     async fn locks_long(&self, request: &RootRequest, demanded: Option<Duration>) -> Result<bool> {
-        let asked = match request.lock.map(|lock| lock.until) {
+        let asked = match request.lock() {
             Some(Until::At { time_ms }) => {
                 let now_ms = self.time(request.key.clone()).await?.earliest_ms;
                 Some(Duration::from_millis(time_ms.saturating_sub(now_ms)))

@@ -86,8 +86,7 @@ impl Gateway {
             let successors = if key == request.key { displacement.successors.clone() } else { Vec::new() };
             let displace =
                 Displacement { versions, successors, is_copied: displacement.is_copied, ..Default::default() };
-
-            RootRequest { displace: Some(displace.into()), ..RootRequest::blank(request.id, request.epoch, key) }
+            RootRequest::new(request.id, request.epoch, key, displace)
         };
         let mut pending = Vec::from_iter(by_key(displacement.all_versions(&request.key)).into_iter().map(of_key));
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
@@ -132,8 +131,9 @@ impl Gateway {
         let mut writes = Vec::new();
         for ((supernode, places), ticket) in homes.into_iter().zip(tickets) {
             for place in places {
-                let (by, request) = (self.grant.clone(), pending[place].clone());
-                let write = move |leader| WriteRoot { leader, by, request, ticket: Some(ticket) };
+                let (by, request) =
+                    (self.grant.clone(), RootRequest { ticket: Some(ticket), ..pending[place].clone() });
+                let write = move |leader| WriteRoot { leader, by, request };
                 writes.push(async move { self.router.ask_leader(supernode, write).await.map(|_| place) }.boxed());
             }
         }

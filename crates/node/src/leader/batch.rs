@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::Error;
+use gridvault_api::{Error, RootRequest};
 use gridvault_block::{Address, Domain, Epoch};
 use gridvault_protocol::{
     SLOTS,
@@ -10,7 +10,7 @@ use gridvault_protocol::{
     frame,
     limits::Limits,
     manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
-    state::{Offer, Outcome, Roots, State},
+    state::{Offer, Outcome, Roots, Stamp, State},
 };
 use gridvault_wire::{Fault, peer::Fragments};
 
@@ -26,6 +26,11 @@ const BLOCK_RECORD_BYTES: u64 = 128;
 /// An item of a proposal. Each becomes one record of a batch, but equal touches share theirs.
 pub enum Item {
     Record(Record),
+    /// A proposal by itself. See [`BatchBuilder::decide_root`].
+    Root {
+        request: Box<RootRequest>,
+        stamp: Stamp,
+    },
     /// A verified, erasure-coded block. It becomes a mere touch if the block is already stored when its turn comes.
     Block {
         address: Address,
@@ -45,6 +50,8 @@ impl Item {
                     encoded.payload.compressed_bytes as usize + Shape::MAX_CHILD_BYTES * shape.children().len()
                 }
                 Self::Record(record) => frame::body_bytes(record),
+                // This counts only in the queue. The batch weighs the decision.
+                Self::Root { request, .. } => request.variable_bytes(),
             }
     }
 
@@ -112,8 +119,11 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub fn is_complete(&self, limits: &Limits) -> bool {
-        // `CloseContainer` ends a batch: a block that followed it in the same batch would open the container again.
-        self.weight >= limits.batch_bytes || matches!(self.records.last(), Some(Record::CloseContainer))
+        // A block that followed `CloseContainer` in the same batch would open the container again. A root request that
+        // followed one of the others would be decided without it.
+        let ends_a_batch =
+            |it: &Record| matches!(it, Record::CloseContainer | Record::Advance { .. } | Record::SpreadCopies(_));
+        self.weight >= limits.batch_bytes || self.records.last().is_some_and(ends_a_batch)
     }
 
     /// Reserves disk space in this batch for the items, and returns whether they may be added.
@@ -136,18 +146,20 @@ impl<'a> BatchBuilder<'a> {
         true
     }
 
-    /// Checks a root request again, against the roots as this batch will leave them. Thousands of requests may have
-    /// passed the check on arrival against the same acknowledged state.
-    pub fn screen_root(&mut self, items: &[Item]) -> Result<(), Fault> {
-        let [Item::Record(Record::Root { request, stamp, .. })] = items else { return Ok(()) };
+    /// Turns a root request into the record of its decision, which goes by the roots as this batch will leave them. The
+    /// record must be added next. Thousands of requests may have passed the check on arrival against the same acknowledged
+    /// state.
+    pub fn decide_root(&mut self, items: &mut [Item]) -> Result<(), Fault> {
+        let [Item::Root { request, stamp }] = items else { return Ok(()) };
         let roots = self.roots.as_ref().unwrap_or(&self.state.roots);
-        let screened = roots.screen(request, stamp, self.state.epoch(), self.chain.peers.any_full());
-        self.roots = Some(screened.map_err(|outcome| match *outcome {
+        let decided = roots.decide(request, stamp, self.state.epoch(), self.chain.peers.any_full());
+        let (decision, roots) = decided.map_err(|outcome| match *outcome {
             Outcome::Refused(error) if error.is_retryable() || error == Error::NeverApplied => error.into(),
             Outcome::Expired => Error::Expired.into(),
             // The answer may depend on this very batch, which is not durable yet (R2).
             _ => Fault::NotNow("another copy of the request is being written".into()),
-        })?);
+        })?;
+        (items[0], self.roots) = (Item::Record(Record::Root(decision.into())), Some(roots));
         Ok(())
     }
 
@@ -155,6 +167,7 @@ impl<'a> BatchBuilder<'a> {
     pub fn add(&mut self, item: Item) -> Added {
         let (record, block) = match item {
             Item::Record(record) => (record, None),
+            Item::Root { .. } => unreachable!("a root request is decided before it is added"),
             Item::Block { address, oldest_receipt, .. }
                 if self.reach.is_sound(self.state, &address) || !self.addresses.insert(address) =>
             {
@@ -200,9 +213,7 @@ impl<'a> BatchBuilder<'a> {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::{
-        Amendment, MAX_ADDRESSES, MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, RequestId, RootRequest, Version,
-    };
+    use gridvault_api::{MAX_ADDRESSES, MAX_WRITE_BYTES};
     use gridvault_block::{Compressed, MAX_DATA_BYTES};
     use gridvault_protocol::{
         limits::{BATCH_BYTES, MAX_PROPOSAL_BYTES},
@@ -210,31 +221,6 @@ mod tests {
     };
 
     use super::*;
-
-    #[test]
-    fn r19_an_amendment_weighs_no_less_than_it_adds_to_the_manifest() {
-        let annotation = bytes::Bytes::from(vec![7; MAX_METADATA_BYTES]);
-        let (version, was) = (Version(1), annotation.clone());
-        let amend = Some(Amendment {
-            version,
-            was,
-            was_held_until_ms: None,
-            annotation,
-            held_until_ms: 0,
-            is_copied: false,
-            disowns: false,
-            vouches: false,
-        });
-        let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
-        let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
-        let record = Record::Root {
-            request: request.into(),
-            stamp: Default::default(),
-            arrived_ms: 0,
-            context: Default::default(),
-        };
-        assert!(frame::encode(&record).len() <= Item::Record(record).weight());
-    }
 
     #[test]
     fn r19_the_largest_write_and_the_largest_rewrite_are_never_refused() {

@@ -142,9 +142,11 @@ impl Chain {
         let mut first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
         let map = self.map.current()?;
         first.records.extend(map.abandonments.first_records(&self.supernode, map.collection.epoch));
-        first.records.extend((!state.roots.jobs.are_recalled).then_some(Record::RecallJobs));
         let has_nothing_to_carry_over = !state.trails.are_carried_over && state.roots.keeping().next().is_none();
-        first.records.extend(has_nothing_to_carry_over.then_some(Record::Trail(TrailChange::CarriedOver)));
+        let carried_over = has_nothing_to_carry_over.then_some(Record::Trail(TrailChange::CarriedOver));
+        let recall = (!state.roots.jobs.are_recalled).then_some(Record::RecallJobs);
+        // These go first, since only a `BeginTerm` that ends its batch puts the previous batch in doubt (R6).
+        first.records.splice(..0, recall.into_iter().chain(carried_over));
         let recount = |part| {
             let index = state.index.clone();
             self.host.compute(move || index.recount(part))

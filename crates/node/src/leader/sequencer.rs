@@ -142,16 +142,8 @@ impl Sequencer {
 
     /// Proposes one record, and returns its outcome.
     pub async fn record(&self, record: Record) -> Result<Outcome, Fault> {
-        self.record_at(Pace::Prompt, record).await
-    }
-
-    pub async fn record_at(&self, pace: Pace, record: Record) -> Result<Outcome, Fault> {
-        let token = match &record {
-            Record::Root { stamp, .. } => Some(stamp.by.serial),
-            Record::Hint { hint, .. } => Some(hint.token),
-            _ => None,
-        };
-        let applied = self.propose(vec![Item::Record(record)], token, pace).await?;
+        let token = if let Record::Hint { hint, .. } = &record { Some(hint.token) } else { None };
+        let applied = self.propose(vec![Item::Record(record)], token, Pace::Prompt).await?;
         applied.into_iter().next().ok_or(Fault::Fenced)
     }
 
@@ -260,9 +252,9 @@ impl Sequencer {
                 queue.left_over = Some(proposal);
                 break;
             }
-            let Proposal { mut items, weight, token, pace, reply } = proposal;
+            let Proposal { mut items, weight: _, token, pace, reply } = proposal;
             let ticketed = match &mut items[..] {
-                [Item::Record(Record::Root { request, stamp, .. })] => self
+                [Item::Root { request, stamp }] => self
                     .check_access(request, &stamp.by)
                     .and_then(|()| self.tickets.check(request, stamp.by.domain, Some(state.position.next()))),
                 _ => Ok(()),
@@ -273,13 +265,13 @@ impl Sequencer {
             } else if reply.is_closed() {
                 // The sender has given up.
             } else if let Err(fault) =
-                ticketed.and_then(|()| backlog.check(state, token, &items)).and_then(|()| batch.screen_root(&items))
+                ticketed.and_then(|()| backlog.check(state, token, &items)).and_then(|()| batch.decide_root(&mut items))
             {
                 drop(reply.send(Err(fault)));
             } else {
                 backlog.shares.add(token, items.iter().map(Item::log_bytes).sum());
+                batch.weight += items.iter().map(Item::weight).sum::<usize>();
                 let items = items.into_iter().map(|item| batch.add(item)).collect();
-                batch.weight += weight;
                 taken.push(Taken { items, reply });
             }
             is_bulk &= pace == Pace::Bulk;
@@ -293,7 +285,7 @@ impl Sequencer {
         let access = &self.map.current()?.access;
         // R2: an earlier attempt may have come before the removal, and then keeps its answer.
         if let Err(removed) = access.admits_versions_in(by.domain)
-            && request.retain.is_some()
+            && request.retention().is_some()
         {
             request.doom(removed);
         }
@@ -373,10 +365,10 @@ impl Backlog {
         // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
         let must_wait = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
-            Item::Record(Record::Root { request, stamp, .. }) if state.roots.frees_space(&stamp.by, request) => {
+            Item::Root { request, stamp } if state.roots.frees_space(&stamp.by, request) => {
                 self.bytes / 2 > self.max_bytes
             }
-            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Hint { .. } | Record::Job { .. }) => true,
+            Item::Block { .. } | Item::Root { .. } | Item::Record(Record::Hint { .. } | Record::Job { .. }) => true,
             Item::Record(Record::Touch { .. }) => self.bytes > self.max_bytes,
             Item::Record(_) => false,
         };

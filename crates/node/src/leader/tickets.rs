@@ -54,7 +54,7 @@ pub struct Removal {
 
 impl Removal {
     pub fn of(request: &RootRequest, domain: Domain) -> Self {
-        let numbers = match &request.displace {
+        let numbers = match request.displacement() {
             Some(displacement) => displacement.versions.iter().map(|name| name.version..=name.version).collect(),
             None => vec![Version(0)..=Version(u64::MAX)],
         };
@@ -86,11 +86,11 @@ impl Tickets {
     /// displacement is turned away, and its gateway checks the successors anew.
     pub fn check(&self, request: &mut RootRequest, domain: Domain, batch: Option<Position>) -> Result<(), Fault> {
         let ticket = request.ticket.map(|ticket| ticket.0);
-        if ticket.is_none() && request.displace.is_none() {
+        if ticket.is_none() && request.displacement().is_none() {
             return Ok(());
         }
         let mut valid = self.valid.lock();
-        let is_valid = if request.displace.is_some() {
+        let is_valid = if request.displacement().is_some() {
             let base = valid.by_domain.get(&(domain, TicketUse::Displacement));
             let age = |ticket: u64, base| Duration::from_millis(self.age_ms().wrapping_sub(ticket.wrapping_sub(base)));
             // Or versions could each go in favour of another.
@@ -104,7 +104,7 @@ impl Tickets {
             return Ok(());
         }
         gridvault_protocol::mark("a root request whose ticket is void");
-        if request.displace.is_some() {
+        if request.displacement().is_some() {
             return Err(Fault::NotNow("the versions that are to stay must be checked again".into()));
         }
         request.doom(Error::Conflict);

@@ -44,6 +44,7 @@ pub struct Checkpoint {
 /// A checkpoint's sizes, which decide when the next checkpoint is due.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Weight {
+    position: Position,
     pub bytes: u64,
     rest_bytes: u64,
     rows: u64,
@@ -54,6 +55,7 @@ impl Checkpoint {
     pub fn weight(&self) -> Weight {
         let sum = |of: fn(&Run) -> u64| self.runs.iter().map(of).fold(0, u64::saturating_add);
         Weight {
+            position: self.position,
             bytes: sum(|run| run.bytes),
             rest_bytes: self.rest_bytes,
             rows: sum(|run| run.rows),
@@ -83,11 +85,14 @@ pub fn is_overdue((log_bytes, max_log_bytes): (u64, u64)) -> bool {
 }
 
 impl Weight {
-    /// Whether a new checkpoint is due. None is written to save less than `least_bytes`. `thorough` means that an
+    /// Whether a new checkpoint is due. None is written to save less than `least_bytes`, unless it replaces what has an old
+    /// format. `thorough` means that an
     /// operator is waiting for space.
     pub fn is_due(&self, log_bytes: u64, state: &State, least_bytes: u64, thorough: bool) -> bool {
         let tolerated = if thorough { self.bytes / 16 } else { self.tolerated_log_bytes() };
-        log_bytes > tolerated.max(least_bytes) || (self.bytes > least_bytes && self.is_stale(state, thorough))
+        self.position < state.converts_through
+            || log_bytes > tolerated.max(least_bytes)
+            || (self.bytes > least_bytes && self.is_stale(state, thorough))
     }
 
     /// The log length at which backpressure on clients begins (R19). It is over twice the length at which the next

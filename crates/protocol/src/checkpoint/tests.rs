@@ -80,7 +80,7 @@ fn the_whole_state_comes_back() {
     let mut many_roots = Chain::new();
     for id in 0..300 {
         let mut request = many_roots.retention("ledger", id);
-        request.retain.as_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
+        request.retention_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
         many_roots.request(&request);
     }
     for chain in [Chain::new(), busy_chain(4), busy_chain(90_000), many_roots] {
@@ -93,7 +93,7 @@ fn r19_many_roots_are_written_and_read_in_pieces() {
     let mut chain = Chain::new();
     for id in 0..2000 {
         let mut request = chain.retention(if id % 2 == 0 { "ledger" } else { "diary" }, id);
-        request.retain.as_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
+        request.retention_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
         chain.request(&request);
     }
     assert!(TestDisk::default().write(&chain, 0) > 2000 * MAX_METADATA_BYTES);

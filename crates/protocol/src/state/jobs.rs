@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Facts, Key, Result, Root, Run, Serial, Series};
+use gridvault_api::{Backup, Error, Expectation, Facts, Key, Result, Root, Run, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ const CLOCK_SLACK_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobId {
-    /// Its [`Series`], unless a policy joins its keys with others.
+    /// Its [series](gridvault_api::Series), unless a policy joins its keys with others.
     pub name: Arc<str>,
     pub domain: Domain,
     pub token: Serial,
@@ -77,6 +77,15 @@ impl JobPart {
 
     pub fn of_run(id: JobId, home: Address, run: Run) -> Self {
         Self { first_ms: run.began_ms, run: Some(run), ..Self::blank(id, home) }
+    }
+
+    /// What a new root says of its job, if it is a backup. `joint` is that job's name, if a policy joins its key with others.
+    pub(super) fn of_backup(root: &Root, joint: Option<&str>) -> Option<Self> {
+        (is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker()).then(|| {
+            let mut part = Self::of_root(root);
+            part.id.name = joint.map_or(part.id.name, Arc::from);
+            part
+        })
     }
 
     pub(crate) fn of_root(root: &Root) -> Self {
@@ -179,26 +188,8 @@ impl Jobs {
         Ok(true)
     }
 
-    /// `joint` is the name of the root's job, if a policy joins its key with others.
-    pub(super) fn note_root(&mut self, root: &Root, joint: Option<&str>, now_ms: u64) {
-        if is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker() {
-            let mut part = JobPart::of_root(root);
-            part.id.name = joint.map_or(part.id.name, Arc::from);
-            self.add(part, now_ms);
-        }
-    }
-
-    /// Adds the jobs of those `roots` that are older than all that is recorded. Any later one has had its say.
-    pub(super) fn with_those_of<'a>(mut self, roots: impl Iterator<Item = &'a Root>) -> Self {
-        let first_ms = self.parts().map(|part| part.first_ms).min().unwrap_or(u64::MAX);
-        let mut recalled = Self::default();
-        roots.filter(|root| root.time_ms < first_ms).for_each(|root| recalled.note_root(root, None, u64::MAX));
-        for part in recalled.into_parts() {
-            if !self.parts.contains_key(&part.id) {
-                self.add(Arc::unwrap_or_clone(part), u64::MAX);
-            }
-        }
-        Self { are_recalled: true, ..self }
+    pub(crate) fn has(&self, id: &JobId) -> bool {
+        self.parts.contains_key(id)
     }
 
     /// The changes that would carry these jobs through an abandonment: the schedules, and then the parts that were used
@@ -217,16 +208,14 @@ impl Jobs {
         expected.chain(parts.into_iter().map(|part| JobChange::Add(part.abandoned()))).take_while(fits).collect()
     }
 
-    /// Drops the parts whose latest key this is, since the domain has no version of it left.
-    pub(super) fn note_removal(&mut self, key: &Key, series: &Series, joint: Option<&str>, domain: Domain) {
-        for name in joint.into_iter().chain([series.as_str()]) {
-            let (id, home) = (|number| JobId { name: name.into(), domain, token: Serial(number) }, key.address());
-            let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
-            Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
-        }
+    /// Drops those parts of a job whose latest key is `key`.
+    pub(super) fn end(&mut self, name: &str, domain: Domain, key: &Key) {
+        let (id, home) = (|number| JobId { name: name.into(), domain, token: Serial(number) }, key.address());
+        let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
+        Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
     }
 
-    fn add(&mut self, mut part: JobPart, now_ms: u64) {
+    pub(crate) fn add(&mut self, mut part: JobPart, now_ms: u64) {
         if let Some(old) = self.remove(&part.id) {
             let mut old = old.as_of(now_ms);
             // The order of the log says that this run is over, whatever the clocks say.
@@ -279,7 +268,16 @@ impl Jobs {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::State;
+    use crate::{
+        migrate::recall_jobs,
+        state::{Roots, State, roots::Effect},
+    };
+
+    impl Jobs {
+        fn note_root(&mut self, root: &Root, joint: Option<&str>, now_ms: u64) {
+            self.add(JobPart::of_backup(root, joint).unwrap(), now_ms);
+        }
+    }
 
     #[test]
     fn joined_keys_push_out_no_job_and_versions_from_before_the_record_make_jobs() {
@@ -288,8 +286,13 @@ mod tests {
         jobs.note_root(&root("dump", 10), None, 10);
         (20..2000)
             .for_each(|time_ms| jobs.note_root(&root(&format!("wal/{time_ms}"), time_ms), Some("wal/*"), time_ms));
-        let jobs = jobs.with_those_of([root("dump", 1), root("stopped", 2), root("wal/20", 20)].iter());
-        let known = Vec::from_iter(jobs.parts().map(|part| (&*part.id.name, part.heard_ms())));
+        let mut roots = Roots::default();
+        for old in [root("dump", 1), root("stopped", 2), root("wal/20", 20)] {
+            roots.take_effect(&old.key.clone(), &Effect::Put(old.into()));
+        }
+        roots.jobs = jobs;
+        recall_jobs(&mut roots);
+        let known = Vec::from_iter(roots.jobs.parts().map(|part| (&*part.id.name, part.heard_ms())));
         assert_eq!(known, [("dump", 10), ("stopped", 2), ("wal/*", 1999)]);
     }
 

@@ -16,7 +16,7 @@ mod key_sizes;
 mod page;
 mod requests;
 mod root_state;
-mod roots;
+pub(crate) mod roots;
 mod rows;
 mod sums;
 mod table;
@@ -27,7 +27,7 @@ mod trails;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Error, Grant, Kind, Role, Root, RootRequest, Serial};
+use gridvault_api::{Error, Grant, Root};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -42,7 +42,7 @@ pub use self::{
     key_sizes::KeySizes,
     requests::{Requests, root_bytes},
     root_state::RootState,
-    roots::Roots,
+    roots::{Decision, Roots, Stamp},
     rows::StateRow,
     sums::{Container, Recount},
     table::Segments,
@@ -50,8 +50,9 @@ pub use self::{
     trails::{Owed, TrailChange, Trails},
 };
 use crate::{
-    manifest::{ContainerId, Location, Manifest, Record, RootContext, Shape, Stamp, rewritten},
+    manifest::{ContainerId, Location, Manifest, Record, Shape, rewritten},
     map::{Position, Term},
+    migrate::{self, OldRecord},
     prefix::Prefix,
     report::Contents,
 };
@@ -71,6 +72,9 @@ pub struct State {
     /// They are stored only as rows.
     #[serde(skip)]
     pub trails: Trails,
+    /// A log that begins before this position has roots in an [old format](migrate), or its checkpoint has. A row stores it.
+    #[serde(skip)]
+    pub converts_through: Position,
 }
 
 /// The result of applying one record.
@@ -89,6 +93,12 @@ pub enum Outcome {
     Expired,
     /// What the record refers to is gone, or never existed.
     Missing,
+}
+
+impl From<gridvault_api::Result<Option<Root>>> for Outcome {
+    fn from(answer: gridvault_api::Result<Option<Root>>) -> Self {
+        answer.map_or_else(Self::Refused, Self::Rooted)
+    }
 }
 
 /// The answer to a deduplication query. A block is a hit only if it will outlive the receipt given for it (R15).
@@ -116,44 +126,29 @@ impl State {
         assert_eq!(manifest.link.previous, self.position, "a log is checked for gaps before it is applied");
         self.position = manifest.link.position;
         self.index
-            .begin_batch(matches!(manifest.records[..], [Record::BeginTerm { previous_acknowledged: false, .. }]));
+            .begin_batch(matches!(manifest.records[..], [.., Record::BeginTerm { previous_acknowledged: false, .. }]));
         manifest.records.iter().map(|record| self.apply_record(record, recount.take())).collect()
     }
 
     fn apply_record(&mut self, record: &Record, recount: Option<Recount>) -> Outcome {
         match record {
             Record::BeginTerm { prefix, .. } => self.begin_term(*prefix, recount),
-            Record::RecallJobs => self.roots.jobs = self.roots.jobs.clone().with_those_of(self.roots.live()),
+            Record::RecallJobs => migrate::recall_jobs(&mut self.roots),
             Record::SpreadCopies(key) => self.roots.spread_copies(key),
             Record::Block { address, shape, location, oldest_receipt } => {
                 return self.store(*address, shape, *location, *oldest_receipt);
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
-            Record::Root { request, stamp, arrived_ms, context } => {
-                return self.apply_root(request, stamp, *arrived_ms, context, roots::Rules::Current, |root| root);
-            }
-            Record::Root11 { request, stamp, arrived_ms, context } => {
-                let (request, rules) = ((**request).clone().into(), roots::Rules::OfFormatEleven);
-                return self.apply_root(&request, stamp, *arrived_ms, context, rules, |root| root);
-            }
-            Record::Root10 { request, stamp, arrived_ms } => {
-                let fill_in = |root| crate::stored::ten::fill_in(root, stamp.by.role);
-                return self.apply_root(
-                    &(**request).clone().into(),
-                    stamp,
-                    *arrived_ms,
-                    &RootContext::default(),
-                    roots::Rules::OfFormatTen,
-                    fill_in,
-                );
-            }
+            Record::Root(decision) => return self.roots.apply(decision).into(),
+            Record::Root11(old) => return old.replay(self),
+            Record::Root10(old) => return old.replay(self),
+            Record::UntypedRoot(old) => return old.replay(self),
             Record::Job { change, time_ms, audit_event } => match self.roots.jobs.change(change, *time_ms) {
                 Ok(true) => audit_event.iter().for_each(|it| self.roots.audit_events.add(*it.clone())),
                 Ok(false) => {}
                 Err(error) => return Outcome::Refused(error),
             },
-            Record::UntypedRoot { request, stamp } => return self.roots.apply_untyped(request, stamp, self.epoch()),
             Record::Issue { token, revoked, audit_event, .. } | Record::Issue10 { token, revoked, audit_event } => {
                 let number = if let Record::Issue { number, .. } = record { Some(*number) } else { None };
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms, number);
@@ -196,44 +191,6 @@ impl State {
             }
         }
         Outcome::Done
-    }
-
-    /// Applies a root request, and notes what it has done in the record of jobs.
-    fn apply_root(
-        &mut self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        arrived_ms: u64,
-        context: &RootContext,
-        rules: roots::Rules,
-        fill_in: impl Fn(Root) -> Root,
-    ) -> Outcome {
-        let is_a_new_backup = request.retain.is_some() && self.roots.requests.answer(request, &stamp.by).is_none();
-        // A stolen token must not be able to silence the alarm by deleting what it is about.
-        let may_end_a_job = stamp.by.role >= Role::DomainAdmin || stamp.by.serial == Serial::RETENTION;
-        let doomed = self.roots.versions_to_delete(&stamp.by, request).next().filter(|_| may_end_a_job);
-        let losing = doomed
-            .filter(|it| matches!(it.facts.kind, Kind::Stream | Kind::Directory))
-            .map(|it| (it.domain, it.series.clone()));
-        let finish = |root: Root| fill_in(Root { arrived_ms: root.arrived_ms.max(arrived_ms), ..root });
-        let is_own = |root: &&Root| root.facts.origin.as_ref().is_some_and(|origin| origin.grid == context.grid);
-        let returned =
-            Vec::from_iter(self.roots.versions_to_delete(&stamp.by, request).filter(is_own).map(|it| it.version));
-        let outcome = self.roots.apply_with(request, stamp, self.epoch(), rules, finish);
-        returned.into_iter().for_each(|version| self.roots.rebury_as_original((request.key.clone(), version)));
-        let joint = context.joint_job.as_deref();
-        match (&outcome, losing) {
-            (Outcome::Rooted(Some(root)), _) if is_a_new_backup => {
-                self.roots.jobs.note_root(root, joint, stamp.time_ms)
-            }
-            (_, Some((domain, series)))
-                if self.roots.look_up(&Grant::retention(domain), &request.key, None).is_none() =>
-            {
-                self.roots.jobs.note_removal(&request.key, &series, joint, domain);
-            }
-            _ => {}
-        }
-        outcome
     }
 
     /// The state as a supernode with this prefix will find it: all of it, or its share after a split.

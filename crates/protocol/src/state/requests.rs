@@ -10,10 +10,12 @@
 //! - For requests that changed **nothing**, such as refusals. Beyond this quota they get an error that says to retry,
 //!   which guarantees nothing and so need not be remembered.
 
-use gridvault_api::{Error, Grant, Key, RequestId, Result, Root, RootRequest, Serial};
+use gridvault_api::{Error, Grant, Key, RequestId, Result, Root, Serial};
 use gridvault_block::Epoch;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+
+use super::roots::Answer;
 
 /// The limit on remembered changes for a token that has no `room_bytes`: about a million in three epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;
@@ -22,10 +24,6 @@ const MAX_BYTES_WHEN_FULL: u64 = 64 << 10;
 
 /// Identifies a request. Ids are scoped to a token, or one token could read or preempt the answer to another's request.
 pub(super) type Name = (Key, Serial, RequestId);
-
-fn name_of(request: &RootRequest, by: &Grant) -> Name {
-    (request.key.clone(), by.serial, request.id)
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Requests {
@@ -65,13 +63,8 @@ impl Requests {
     }
 
     /// The remembered answer, if the request has been applied.
-    pub fn answer(&self, request: &RootRequest, by: &Grant) -> Option<&Result<Option<Root>>> {
-        self.answers.get(&name_of(request, by)).map(|answered| &answered.answer)
-    }
-
-    /// Whether the request has been applied, and changed something.
-    pub(super) fn changed(&self, request: &RootRequest, by: &Grant) -> bool {
-        self.answers.get(&name_of(request, by)).is_some_and(|answered| answered.account.changed)
+    pub fn answer(&self, key: &Key, token: Serial, id: RequestId) -> Option<&Result<Option<Root>>> {
+        self.answers.get(&(key.clone(), token, id)).map(|answered| &answered.answer)
     }
 
     /// The token and the key of each request that is remembered.
@@ -79,7 +72,7 @@ impl Requests {
         self.answers.keys().map(|(key, token, _)| (*token, key))
     }
 
-    fn bytes_of(&self, token: Serial, changed: bool) -> u64 {
+    pub(crate) fn bytes_of(&self, token: Serial, changed: bool) -> u64 {
         self.account_bytes.get(&Account { token, changed }).copied().unwrap_or(0)
     }
 
@@ -113,12 +106,10 @@ impl Requests {
         Ok(())
     }
 
-    pub(super) fn remember(&mut self, request: &RootRequest, by: &Grant, changed: bool, answer: Result<Option<Root>>) {
-        // The larger of the request, which lies in the log, and its answer, which lies in memory and in checkpoints.
-        let answer_bytes = answer.as_ref().ok().and_then(Option::as_ref).map_or(0, Root::variable_bytes);
-        let bytes = weight(&request.key, request.variable_bytes().max(answer_bytes));
-        let answered = Answered { epoch: request.epoch, account: Account { token: by.serial, changed }, bytes, answer };
-        self.insert(name_of(request, by), answered);
+    /// `answer` is the `logged` reply, with the root that it names.
+    pub(super) fn remember(&mut self, key: &Key, logged: &Answer, answer: Result<Option<Root>>) {
+        let Answer { token, id, epoch, changed, bytes, reply: _ } = *logged;
+        self.insert((key.clone(), token, id), Answered { epoch, account: Account { token, changed }, bytes, answer });
     }
 
     pub(super) fn insert(&mut self, id: Name, answered: Answered) {

@@ -3,47 +3,49 @@
 //!
 //! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain. An
 //! administrator sees all domains, so for an administrator one key can name several different backups.
+//!
+//! This file has the tables and what reads them. A leader [`decide`]s each request, and a log holds its [`effects`].
 
 mod copies;
+mod decide;
+mod effects;
 mod names;
 mod rows;
 mod tenants;
 #[cfg(test)]
 mod tests;
 mod tombstones;
-mod unfinished;
 mod versions;
 
 use std::{
     collections::BTreeMap,
-    convert::identity,
     ops::{Bound, RangeInclusive},
-    time::Duration,
+    sync::LazyLock,
 };
 
 use gridvault_api::{
-    Act, Amendment, AuditEvent, AuditEventId, Completeness, Day, Deletion, Digest, Digests, Error, Facts, Grant, Key,
-    ListRequest, Listing, Result, Retention, Role, Root, RootRequest, Serial, Series, Shelf, Until, Version,
-    VersionName, is_under,
+    Completeness, Day, Deletion, Digest, Digests, Error, Grant, Key, ListRequest, Listing, Result, Root, RootRequest,
+    Serial, Shelf, Version, VersionName, is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::copies::Rules;
-pub use self::rows::RootRow;
+pub use self::{decide::Stamp, effects::Decision, rows::RootRow};
+pub(crate) use self::{
+    effects::{Answer, DeletedRun, Effect, Named},
+    tombstones::Burial,
+};
 use self::{
     names::NameChanges,
     tenants::Tenants,
     tombstones::{Tombstone, Tombstones},
     versions::Versions,
 };
-use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, root_bytes};
+use super::{AuditEvents, Hints, KeySizes, Requests, filtered, root_bytes};
 use crate::{
     access::Access,
-    manifest::Stamp,
     prefix::Prefix,
-    stored::untyped::{self, UntypedRequest},
     usage::{Amounts, Tally, is_a_backup},
 };
 
@@ -75,11 +77,12 @@ pub struct Roots {
     /// The keys that had versions once. No listing walks them. This table and the next four are stored only as rows.
     #[serde(skip)]
     emptied: OrdMap<Key, History>,
+    /// What interrupted backups and copies have stored. These are no versions, so no lookup, lock or retention meets one.
     #[serde(skip)]
     unfinished: OrdMap<(Key, Version), Root>,
     /// The highest number that an unfinished root has got. None is given twice, so a late deletion frees no newer one.
     #[serde(skip)]
-    last_unfinished: Version,
+    pub(crate) last_unfinished: Version,
     #[serde(skip)]
     deleted_copies: Tombstones,
     #[serde(skip)]
@@ -269,6 +272,30 @@ impl Roots {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }
 
+    /// The key's live versions, in all domains.
+    pub(crate) fn versions_of(&self, key: &Key) -> &Versions {
+        static NONE: LazyLock<Versions> = LazyLock::new(Versions::default);
+        self.keys.get(key).map_or(&NONE, |history| &history.live)
+    }
+
+    /// The highest number that a version of the key may have had.
+    pub(crate) fn last_version(&self, key: &Key) -> Version {
+        self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last)
+    }
+
+    pub(crate) fn unfinished_of(&self, key: &Key) -> impl DoubleEndedIterator<Item = &Root> {
+        self.unfinished.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX))).map(|(_, root)| root)
+    }
+
+    pub(crate) fn unfinished(&self, by: &Grant, key: &Key, number: Version) -> Option<&Root> {
+        self.unfinished.get(&(key.clone(), number)).filter(|root| by.readable().sees(root.domain))
+    }
+
+    /// What the token's roots count towards its quota.
+    pub(crate) fn bytes_of(&self, token: Serial) -> u64 {
+        self.root_bytes.get(&token).copied().unwrap_or(0)
+    }
+
     /// That very version, if it is live in the caller's own domain.
     fn find(&self, by: &Grant, key: &Key, name: &VersionName) -> Option<&Root> {
         self.keys.get(key)?.live.get(&name.version).filter(|root| root.id == name.id && root.domain == by.domain)
@@ -287,7 +314,7 @@ impl Roots {
     }
 
     fn displaced(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
-        let names = request.displace.iter().flat_map(|it| &it.versions);
+        let names = request.displacement().into_iter().flat_map(|it| &it.versions);
         names.filter_map(|name| self.find(by, &request.key, name)).collect()
     }
 
@@ -297,12 +324,12 @@ impl Roots {
         by: &Grant,
         request: &RootRequest,
     ) -> impl Iterator<Item = &'a Root> + use<'a> {
-        let named = self.keys.get(&request.key).zip(request.delete).and_then(|(history, delete)| {
+        let named = self.keys.get(&request.key).zip(request.deletion()).and_then(|(history, delete)| {
             let (domain, versions) = history.named(by, delete)?;
             let in_range = history.live.range(versions).filter(move |root| root.domain == domain);
             Some(in_range.chain(history.late_copies(by, delete)))
         });
-        let unfinished = match request.delete {
+        let unfinished = match request.deletion() {
             Some(Deletion::Unfinished(number)) => self.unfinished(by, &request.key, number),
             _ => None,
         };
@@ -311,12 +338,12 @@ impl Roots {
 
     /// The oldest version that the request would delete, and that is locked or held at `now_ms`.
     pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
-        if request.displace.is_some() {
+        if request.displacement().is_some() {
             return self.displaced(by, request).into_iter().find(|root| root.is_locked(now_ms));
         }
         let history = self.keys.get(&request.key)?;
-        let (domain, versions) = history.named(by, request.delete?)?;
-        let mut late = history.late_copies(by, request.delete?);
+        let (domain, versions) = history.named(by, request.deletion()?)?;
+        let mut late = history.late_copies(by, request.deletion()?);
         history.live.first_locked(domain, versions, now_ms).or_else(|| late.find(|root| root.is_locked(now_ms)))
     }
 
@@ -329,367 +356,6 @@ impl Roots {
     pub fn frozen(&self) -> impl Iterator<Item = (Address, i64)> {
         let since = self.changes.iter().map(|((_, top), change)| (*top, change.saturating_neg()));
         self.keeping().map(|root| (root.address, 1)).chain(since)
-    }
-
-    /// Dry-runs a request before it is logged. Returns the roots as the request would leave them, or else the outcome
-    /// to answer with, without logging anything.
-    ///
-    /// A leader calls this first, so that its log grows only by what some token is charged for. `is_full` says whether
-    /// any peer's disk is full.
-    pub fn screen(
-        &self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        epoch: Epoch,
-        is_full: bool,
-    ) -> Result<Self, Box<Outcome>> {
-        if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
-            return Err(outcome.into());
-        }
-        let mut next = self.clone();
-        next.apply(request, stamp, epoch);
-        let changed = next.requests.changed(request, &stamp.by);
-        if !(changed && self.frees_space(&stamp.by, request)) {
-            self.requests.check_request_quota(&stamp.by, changed, is_full).map_err(Outcome::Refused)?;
-        }
-        Ok(next)
-    }
-
-    /// Decides as [`Self::screen`] does, but tries only the one version that decides the outcome, so its cost does not
-    /// depend on how many versions the request names. Thousands of copies of a request may arrive before one is logged.
-    pub fn screen_on_arrival(
-        &self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        epoch: Epoch,
-        is_full: bool,
-    ) -> Result<(), Box<Outcome>> {
-        let locked = self.first_locked(&stamp.by, request, stamp.agreed_ms.unwrap_or(0));
-        let delete = locked.or_else(|| self.versions_to_delete(&stamp.by, request).next()).map(Deletion::of);
-        self.screen(&RootRequest { delete: request.delete.and(delete), ..request.clone() }, stamp, epoch, is_full)
-            .map(drop)
-    }
-
-    /// The outcome of a request that must not be applied, because it is a retry or has expired.
-    fn retry_or_expired(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
-        if let Some(answer) = self.requests.answer(request, by) {
-            crate::mark("a retried root");
-            return Some(answer.clone().map_or_else(Outcome::Refused, Outcome::Rooted));
-        }
-        let receipt_honoured = request.retain.as_ref().is_none_or(|retention| epoch.honours(retention.receipt.epoch));
-        // A request from the far future would have to be remembered for ever.
-        if !Requests::remembers(request.epoch, epoch) || request.epoch > epoch.next() {
-            return Some(Outcome::Expired);
-        }
-        (!receipt_honoured || !epoch.honours(request.epoch)).then_some(Outcome::Refused(Error::NeverApplied))
-    }
-
-    /// Whether the request, if it succeeds, only deletes versions, or lifts a hold so that one can be deleted.
-    pub fn frees_space(&self, by: &Grant, request: &RootRequest) -> bool {
-        match &request.amend {
-            Some(Amendment { version, held_until_ms: 0, .. }) => {
-                self.look_up(by, &request.key, Some(*version)).is_some_and(|root| root.held_until_ms > 0)
-            }
-            _ => request.retain.is_none() && (request.delete.is_some() || request.displace.is_some()),
-        }
-    }
-
-    pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(request, stamp, epoch, Rules::Current, identity)
-    }
-
-    pub(super) fn apply_untyped(&mut self, request: &UntypedRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        self.apply_with(&request.clone().into(), stamp, epoch, Rules::OfFormatTen, untyped::fill_in)
-    }
-
-    /// `finish` has the last word on a new root.
-    pub(super) fn apply_with(
-        &mut self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        epoch: Epoch,
-        rules: Rules,
-        finish: impl Fn(Root) -> Root,
-    ) -> Outcome {
-        if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
-            return outcome;
-        }
-        let deletes = self.versions_to_delete(&stamp.by, request).next().is_some();
-        let answer = self.decide(request, stamp, rules, finish);
-        let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
-        self.requests.remember(request, &stamp.by, changed, answer.clone());
-        answer.map_or_else(Outcome::Refused, Outcome::Rooted)
-    }
-
-    /// Applies a request atomically: either all of it, or none.
-    fn decide(
-        &mut self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        rules: Rules,
-        finish: impl Fn(Root) -> Root,
-    ) -> Result<Option<Root>> {
-        let (key, by) = (&request.key, &*stamp.by);
-        if let Some(why) = &request.refusal {
-            return Err(Error::clone(why));
-        }
-        if request.only_if.is_some_and(|condition| !condition.holds(|version| self.look_up(by, key, version))) {
-            return Err(Error::Conflict);
-        }
-        let mut successors = request.displace.iter().flat_map(|it| &it.successors);
-        if successors.any(|name| self.find(by, key, name).is_none()) {
-            crate::mark("a deletion whose successor is gone");
-            return Err(Error::Conflict);
-        }
-        if !self.frees_space(by, request) {
-            self.requests.check_change_quota(by, self.root_bytes.get(&by.serial).copied().unwrap_or(0))?;
-        }
-        if let Some(amendment) = &request.amend {
-            return match request.delete {
-                Some(_) => self.release_and_delete(request, stamp, amendment).map(|()| None),
-                None => self.amend(request, stamp, amendment).map(Some),
-            };
-        }
-        let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock.until, stamp))?;
-        if let Some(version) = request.lock.and_then(|lock| lock.version) {
-            return self.extend_lock(request, stamp, version, locked_until_ms, rules).map(Some);
-        }
-        let held_until_ms = match request.held_until_ms {
-            0 => 0,
-            // A copy keeps even a legal hold, which has no end. An administrator can lift it.
-            time_ms if request.retain.as_ref().is_some_and(|it| it.facts.origin.is_some()) => time_ms,
-            time_ms => end_of(Until::At { time_ms }, stamp)?,
-        };
-        if let Some(there) = self.same_version(request)? {
-            crate::mark("a version that is copied twice");
-            self.drop_predecessor_of(&Root { token: by.serial, ..there.clone() });
-            return Ok(Some(there));
-        }
-        self.delete(request, stamp)?;
-        let Some(Retention { receipt, facts, series, metadata, began, annotation, neighbours, salt: _ }) =
-            request.retain.clone()
-        else {
-            return Ok(None);
-        };
-        let last = self.keys.get(key).or_else(|| self.emptied.get(key)).map_or(self.floor, |history| history.last);
-        let has_own_hold = held_until_ms > 0 && facts.origin.is_none();
-        let is_disowned = facts.is_disowned && facts.origin.is_some();
-        let awaits_source = facts.awaits_source && facts.origin.is_some();
-        let has_returned =
-            facts.origin.as_ref().is_some_and(|it| self.is_a_deleted_original(key, receipt.domain, it.id));
-        let is_unproved = facts.is_unproved || has_returned && rules == Rules::Current;
-        let mut root = finish(Root {
-            key: key.clone(),
-            series: series.unwrap_or_else(|| Series::of(key, facts.kind)),
-            version: Version(last.0.saturating_add(1)),
-            id: request.version_id(by.serial),
-            address: receipt.address,
-            bytes: receipt.subtree.bytes,
-            time_ms: stamp.time_ms,
-            began_ms: began.map_or(stamp.time_ms, |began| began.time_ms),
-            facts: Facts {
-                has_deltas: receipt.subtree.height.has_deltas(),
-                is_disowned,
-                is_unproved,
-                awaits_source,
-                ..facts
-            },
-            metadata,
-            annotation,
-            domain: receipt.domain,
-            salt: stamp.salt,
-            token: by.serial,
-            by_append: by.role < Role::Write,
-            locked_until_ms,
-            held_until_ms,
-            has_own_hold,
-            was_locked_later: false,
-            was_locked_on_arrival: locked_until_ms > 0 && rules == Rules::Current,
-            arrived_ms: stamp.time_ms,
-            behind: None,
-        });
-        if root.facts.completeness == Completeness::Unfinished {
-            return Ok(Some(self.keep_unfinished(root)));
-        }
-        self.drop_predecessor_of(&root);
-        let history = self.history_to_fill(&mut root);
-        if let Some(origin) = root.facts.origin.clone() {
-            root = copies::as_copy(root, &origin, neighbours, rules, || history.of_domain(receipt.domain));
-        }
-        history.last = root.version;
-        history.live.insert(root.clone());
-        if root.is_copy() {
-            self.unbury(&root);
-        }
-        self.count(&root, 1);
-        self.note_change(&root, 1);
-        if key.configured_bucket().is_some() {
-            self.log(request, stamp, Act::Configured { key: key.clone(), domain: root.domain, version: root.version });
-        }
-        if held_until_ms > 0 {
-            let Root { domain, version, .. } = root;
-            self.log(request, stamp, Act::Held { key: key.clone(), domain, version, until_ms: held_until_ms });
-        }
-        Ok(Some(root))
-    }
-
-    /// The history that `root` is about to join. Its versions come to share one copy of their key, and of their series.
-    fn history_to_fill(&mut self, root: &mut Root) -> &mut History {
-        self.keys.extend(self.emptied.remove_with_key(&root.key));
-        if let Some((shared, _)) = self.keys.get_key_value(&root.key) {
-            root.key = shared.clone();
-        }
-        let history = self.keys.entry(root.key.clone()).or_default();
-        let known = history.live.values().next_back().map_or_else(|| root.key.clone().into(), |it| it.series.clone());
-        if root.series == known {
-            root.series = known;
-        }
-        history
-    }
-
-    /// If the request is for a copy, the version that has its id already. Fails if no such copy may be made.
-    fn same_version(&self, request: &RootRequest) -> Result<Option<Root>> {
-        let Some((Retention { receipt, facts, .. }, history)) =
-            request.retain.as_ref().zip(self.keys.get(&request.key))
-        else {
-            return Ok(None);
-        };
-        let Some(origin) = &facts.origin else { return Ok(None) };
-        // A copied record could turn off the versioning of a bucket that is in use here.
-        let has_own_record =
-            || request.key.is_reserved() && history.of_domain(receipt.domain).any(|root| !root.is_copy());
-        match history.of_domain(receipt.domain).rfind(|root| root.id == origin.id) {
-            Some(root) if root.address != receipt.address => {
-                Err(Error::Invalid(format!("version {} has the same id, and other content", root.version)))
-            }
-            None if has_own_record() => Err(Error::Denied("this bucket has settings of its own here".into())),
-            same => Ok(same.cloned()),
-        }
-    }
-
-    fn delete(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
-        let key = request.key.clone();
-        if let Some(Deletion::Unfinished(number)) = request.delete {
-            return self.delete_unfinished(&stamp.by, &key, number);
-        }
-        // With no agreed time, every lock stands.
-        if let Some(locked) = self.first_locked(&stamp.by, request, stamp.agreed_ms.unwrap_or(0)).cloned() {
-            self.log(request, stamp, Act::Thwarted { key, domain: locked.domain, version: locked.version });
-            return Err(locked.refusal());
-        }
-        let doomed: Vec<Root> = self.versions_to_delete(&stamp.by, request).cloned().collect();
-        let Some(&Root { domain, .. }) = doomed.first() else { return Ok(()) };
-        for root in &doomed {
-            self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
-            self.count(root, -1);
-            self.note_change(root, -1);
-            self.bury(root, stamp.time_ms, request.displace.as_ref().is_some_and(|it| it.is_copied));
-        }
-        if self.keys.get(&key).is_some_and(|history| history.live.is_empty()) {
-            self.emptied.extend(self.keys.remove_with_key(&key));
-        }
-        // Uploads and their parts come and go by the thousand, and would push the deletions of backups out of the log. A
-        // bucket's record that is replaced is logged as that.
-        let is_replaced = request.retain.as_ref().is_some_and(|it| it.receipt.domain == domain);
-        if !key.is_reserved() || key.configured_bucket().is_some() && !is_replaced {
-            // A displacement spares versions between those that it deletes, so each run of numbers has its own event.
-            let runs =
-                doomed.chunk_by(|one, next| request.displace.is_none() || one.version.0.abs_diff(next.version.0) == 1);
-            for (run, place) in runs.zip(0..) {
-                let (first, last, versions) = (run[0].version, run[run.len() - 1].version, run.len() as u64);
-                let bytes = run.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
-                let act = Act::Deleted { key: key.clone(), domain, first, last, versions, bytes };
-                self.log_at(place, request, stamp, act);
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes a version in spite of its hold. If its lock forbids that, the hold stays too.
-    fn release_and_delete(&mut self, request: &RootRequest, stamp: &Stamp, release: &Amendment) -> Result<()> {
-        let version = self.look_up(&stamp.by, &request.key, Some(release.version));
-        if let Some(root) = version.filter(|root| root.locked_until_ms > stamp.agreed_ms.unwrap_or(0)) {
-            let locked = Root { held_until_ms: 0, ..root.clone() };
-            self.log(
-                request,
-                stamp,
-                Act::Thwarted { key: request.key.clone(), domain: locked.domain, version: locked.version },
-            );
-            return Err(locked.refusal());
-        }
-        self.amend(request, stamp, release)?;
-        self.delete(request, stamp)
-    }
-
-    fn extend_lock(
-        &mut self,
-        request: &RootRequest,
-        stamp: &Stamp,
-        version: Version,
-        until_ms: u64,
-        rules: Rules,
-    ) -> Result<Root> {
-        let key = request.key.clone();
-        let root = self.look_up(&stamp.by, &key, Some(version));
-        let root = root.ok_or_else(|| Error::NotFound(format!("there is no version {version} of {key}")))?;
-        stamp.by.may_protect(root)?;
-        if until_ms < root.locked_until_ms {
-            return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
-        }
-        let root = Root { locked_until_ms: until_ms, was_locked_later: rules != Rules::OfFormatTen, ..root.clone() };
-        self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
-        self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
-        Ok(root)
-    }
-
-    fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (
-            key,
-            Amendment { version, was, was_held_until_ms, annotation, held_until_ms, is_copied, disowns, vouches },
-        ) = (request.key.clone(), amendment.clone());
-        let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
-        let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
-        let old = old.filter(|root| !(is_copied && root.has_own_hold && held_until_ms < root.held_until_ms));
-        let old = old.ok_or(Error::Conflict)?.clone();
-        match stamp.by.role {
-            Role::Copy | Role::DomainAdmin if !old.is_copy() => stamp.by.require(Role::Admin, "amend a version")?,
-            Role::Copy if held_until_ms < old.held_until_ms => stamp.by.require(Role::Admin, "shorten a hold")?,
-            _ => {}
-        }
-        let has_own_hold = if is_copied { old.has_own_hold } else { held_until_ms > 0 };
-        let mut root = Root { annotation, held_until_ms, has_own_hold, ..old.clone() };
-        root.facts.is_disowned |= disowns && old.is_copy();
-        root.facts.awaits_source &= !vouches;
-        self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
-        self.count(&old, -1);
-        self.count(&root, 1);
-        if root.annotation != old.annotation {
-            self.log(request, stamp, Act::Annotated { key: key.clone(), domain: root.domain, version });
-        }
-        if held_until_ms != old.held_until_ms {
-            self.log(request, stamp, Act::Held { key, domain: root.domain, version, until_ms: held_until_ms });
-        }
-        Ok(root)
-    }
-
-    fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
-        self.log_at(0, request, stamp, act);
-    }
-
-    /// `place` counts the request's events of this kind.
-    fn log_at(&mut self, place: u64, request: &RootRequest, stamp: &Stamp, act: Act) {
-        // Not the request's id alone, with which a client could make one entry overwrite another.
-        // A request may make two entries, of which one is for the hold, and a third for a bucket's record.
-        let seed = [
-            &request.key.address().0[..],
-            &stamp.by.serial.0.to_le_bytes(),
-            &request.id.0,
-            &[u8::from(matches!(act, Act::Held { .. })) + 2 * u8::from(matches!(act, Act::Configured { .. }))],
-        ]
-        .concat();
-        let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
-        let nonce = nonce.wrapping_add(place);
-        self.audit_events.add(AuditEvent::new(AuditEventId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }
 
     fn count(&mut self, root: &Root, change: i64) {
@@ -763,14 +429,6 @@ impl Roots {
         self.jobs.narrow(prefix);
         self.hints.retain(|stem| prefix.contains(stem));
     }
-}
-
-/// The time at which a lock or a hold ends, or an error if the sender may not set one so long. A duration counts from
-/// the time that most peers agree on, so that one slow clock cannot shorten it.
-fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
-    let now_ms = stamp.agreed_ms.ok_or_else(|| Error::Invalid("a lock needs an agreed time".into()))?;
-    let end_ms = until.end_ms(now_ms);
-    stamp.by.may_lock_for(Duration::from_millis(end_ms.saturating_sub(now_ms))).map(|()| end_ms)
 }
 
 /// Up to a page and one more of the entries of `table` that `request` asks for, as roots.

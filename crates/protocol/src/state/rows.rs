@@ -8,7 +8,10 @@ use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{Container, Damage, JobPart, State, roots::RootRow, trails::TrailRow};
-use crate::manifest::{ContainerId, PossibleHolders};
+use crate::{
+    manifest::{ContainerId, PossibleHolders},
+    map::Position,
+};
 
 #[derive(Serialize, Deserialize)]
 pub enum StateRow {
@@ -20,6 +23,7 @@ pub enum StateRow {
     Expectation(Serial, Expectation),
     JobsAreRecalled,
     Trail(TrailRow),
+    ConvertsThrough(Position),
 }
 
 impl State {
@@ -29,9 +33,11 @@ impl State {
         let damaged = std::mem::take(&mut self.index.damaged).into_iter();
         let presumed_lost = std::mem::take(&mut self.index.presumed_lost).into_iter();
         let jobs = std::mem::take(&mut self.roots.jobs);
+        let converts_through = Some(std::mem::take(&mut self.converts_through)).filter(|it| *it != Position::default());
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
             .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
+            .chain(converts_through.map(StateRow::ConvertsThrough))
             .chain(jobs.into_parts().map(StateRow::Job))
             .chain(std::mem::take(&mut self.trails).into_rows().map(StateRow::Trail))
             .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
@@ -41,8 +47,14 @@ impl State {
 
     pub fn restore(&mut self, row: StateRow) {
         match row {
-            StateRow::Root(row) => self.roots.restore(*row),
+            StateRow::Root(row) => {
+                if row.has_an_old_format() {
+                    self.converts_through = self.position.next();
+                }
+                self.roots.restore(*row);
+            }
             StateRow::Trail(row) => self.trails.restore(row),
+            StateRow::ConvertsThrough(position) => self.converts_through = position,
             StateRow::JobsAreRecalled => self.roots.jobs.are_recalled = true,
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),

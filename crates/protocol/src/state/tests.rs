@@ -1,16 +1,16 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
 use gridvault_api::{
-    Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
+    Act, Action, Amendment, Condition, Deletion, Key, ListRequest, RequestId, Retention, Role, RootRequest, Serial,
     Until, Version,
 };
-use gridvault_block::{Child, Codec, Height, ReceiptKey, Salt, Subtree};
+use gridvault_block::{Child, Codec, Height, ReceiptKey, Subtree};
 
 use super::*;
 use crate::{
     SLOTS,
     erasure::Payload,
-    manifest::{ContainerId, Link, RefCount, Stamp},
+    manifest::{ContainerId, Link, RefCount},
     map::{DiskId, Holder, NodeId},
 };
 
@@ -65,12 +65,27 @@ impl Chain {
     pub fn retention(&self, key: &str, id: u32) -> RootRequest {
         let epoch = self.state.epoch();
         let receipt = ReceiptKey([0; 32]).sign(address(id), Domain::SHARED, SUBTREE, epoch);
-        let retain = Some(Retention::of(receipt));
-        RootRequest { retain, ..RootRequest::blank(RequestId(u128::from(id).to_le_bytes()), epoch, self::key(key)) }
+        RootRequest::new(RequestId(u128::from(id).to_le_bytes()), epoch, self::key(key), Retention::of(receipt))
+    }
+
+    /// Also checks that a replay of the decision comes to what its leader has foreseen.
+    pub fn decide(&mut self, request: &RootRequest, stamp: &Stamp, is_full: bool) -> Outcome {
+        let (roots, epoch) = (&self.state.roots, self.state.epoch());
+        let decided = roots.decide(request, stamp, epoch, is_full);
+        assert_eq!(roots.screen_on_arrival(request, stamp, epoch, is_full).err().as_ref(), decided.as_ref().err());
+        match decided {
+            Ok((decision, foreseen)) => {
+                let outcome = self.append([Record::Root(decision.into())]).remove(0);
+                let kept = |roots: &Roots| Vec::from_iter(roots.versions_of(&request.key).values().map(Root::name));
+                assert_eq!(kept(&self.state.roots), kept(&foreseen));
+                outcome
+            }
+            Err(outcome) => *outcome,
+        }
     }
 
     pub fn request(&mut self, request: &RootRequest) -> Outcome {
-        self.append([root(request.clone())]).remove(0)
+        self.decide(request, &Stamp::default(), false)
     }
 
     pub fn retain(&mut self, key: &str, id: u32) -> u64 {
@@ -81,7 +96,7 @@ impl Chain {
     }
 
     fn delete(&mut self, key: &str, id: u32, delete: Deletion) {
-        let request = RootRequest { retain: None, delete: Some(delete), ..self.retention(key, id) };
+        let request = self.retention(key, id).with(delete);
         assert_eq!(self.request(&request), Outcome::Rooted(None));
     }
 
@@ -143,10 +158,6 @@ pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Rec
     let subtree = Subtree { height: Height(1), ..SUBTREE };
     let shape = Shape { domain: Domain::SHARED, subtree, children: Some([child_at(address(child))].into()) };
     Record::Block { address: address(number), shape, location, oldest_receipt: Some(Epoch(receipt)) }
-}
-
-pub fn root(request: RootRequest) -> Record {
-    Record::Root { request: Box::new(request), stamp: Default::default(), arrived_ms: 0, context: Default::default() }
 }
 
 pub fn condemned(block: u32, epoch: u64) -> (Address, RefCount) {
@@ -213,29 +224,25 @@ fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
 fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
     let mut chain = Chain::new();
     let version = Version(chain.retain("evidence", 1));
-    let mut send = |id, amend, delete| {
-        let request = RootRequest { retain: None, amend, delete, ..chain.retention("evidence", id) };
-        matches!(chain.request(&request), Outcome::Rooted(_))
+    let mut send =
+        |id, action: Action| matches!(chain.request(&chain.retention("evidence", id).with(action)), Outcome::Rooted(_));
+    let amendment = |was: &'static str, now: &'static str, held_until_ms| Amendment {
+        version,
+        was_held_until_ms: None,
+        was: was.into(),
+        annotation: now.into(),
+        held_until_ms,
+        is_copied: false,
+        disowns: false,
+        vouches: false,
     };
-    let amendment = |was: &'static str, now: &'static str, held_until_ms| {
-        Some(Amendment {
-            version,
-            was_held_until_ms: None,
-            was: was.into(),
-            annotation: now.into(),
-            held_until_ms,
-            is_copied: false,
-            disowns: false,
-            vouches: false,
-        })
-    };
-    assert!(send(2, amendment("", "held", u64::MAX), None));
-    assert!(!send(3, amendment("", "tagged", 0), None));
-    let unaware_of_the_hold = amendment("held", "tagged", 0).map(|it| Amendment { was_held_until_ms: Some(0), ..it });
-    assert!(!send(7, unaware_of_the_hold, None));
-    assert!(!send(4, None, Some(Deletion::Through(version))));
-    assert!(send(5, amendment("held", "free", 0), None));
-    assert!(send(6, None, Some(Deletion::Through(version))));
+    assert!(send(2, amendment("", "held", u64::MAX).into()));
+    assert!(!send(3, amendment("", "tagged", 0).into()));
+    let unaware_of_the_hold = Amendment { was_held_until_ms: Some(0), ..amendment("held", "tagged", 0) };
+    assert!(!send(7, unaware_of_the_hold.into()));
+    assert!(!send(4, Deletion::Through(version).into()));
+    assert!(send(5, amendment("held", "free", 0).into()));
+    assert!(send(6, Deletion::Through(version).into()));
     assert_eq!(chain.newest("evidence"), None);
 }
 
@@ -243,10 +250,10 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
 fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
     let mut chain = Chain::new();
     let mut request = chain.retention("home", 1);
-    request.retain.as_mut().unwrap().metadata = "how to restore it".into();
+    request.retention_mut().unwrap().metadata = "how to restore it".into();
     let Outcome::Rooted(Some(before)) = chain.request(&request) else { panic!("it was not retained") };
-    let amend = Some(Amendment { annotation: "tags".into(), ..Amendment::hold(&before, 5) });
-    let amended = chain.request(&RootRequest { retain: None, amend, ..chain.retention("home", 2) });
+    let amend = Amendment { annotation: "tags".into(), ..Amendment::hold(&before, 5) };
+    let amended = chain.request(&chain.retention("home", 2).with(amend));
     assert_eq!(
         amended,
         Outcome::Rooted(Some(Root { annotation: "tags".into(), held_until_ms: 5, has_own_hold: true, ..before }))
@@ -256,32 +263,26 @@ fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
     assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Held { until_ms: 5, .. })));
 }
 
-/// Sends a request as a leader does: only what passes the screening is written.
+/// Sends a request as a leader does: only a decision is written.
 pub(super) fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> Outcome {
-    let stamp = Stamp { by: by.clone().into(), salt: Salt::default(), time_ms: 0, agreed_ms: Some(0) };
-    let screened = chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full).map(drop);
-    assert_eq!(chain.state.roots.screen_on_arrival(&request, &stamp, chain.state.epoch(), is_full), screened);
-    match screened {
-        Ok(()) => chain
-            .append([Record::Root { request: request.into(), stamp, arrived_ms: 0, context: Default::default() }])
-            .remove(0),
-        Err(outcome) => *outcome,
-    }
+    chain.decide(&request, &Stamp { by: by.clone().into(), agreed_ms: Some(0), ..Stamp::default() }, is_full)
 }
 
 #[test]
 fn a_version_is_held_by_the_request_that_writes_it_and_no_longer_than_its_token_may_lock() {
     let mut chain = Chain::new();
     let by = Grant { role: Role::Write, longest_lock: Some(std::time::Duration::from_secs(1)), ..Grant::founder() };
-    let [too_long, held] =
-        [1001, 1000].map(|until| RootRequest { held_until_ms: until.into(), ..chain.retention("evidence", until) });
+    let [too_long, held] = [1001, 1000].map(|until| {
+        let mut request = chain.retention("evidence", until);
+        request.retention_mut().unwrap().held_until_ms = until.into();
+        request
+    });
     assert!(matches!(send(&mut chain, &by, too_long, false), Outcome::Refused(Error::Denied(_))));
     assert_eq!(chain.newest("evidence"), None);
     assert!(matches!(send(&mut chain, &by, held, false), Outcome::Rooted(Some(Root { held_until_ms: 1000, .. }))));
     let log = chain.state.roots.audit_events.page(Default::default());
     assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Held { until_ms: 1000, .. })));
-    let delete = Some(Deletion::Only(Version(1)));
-    let deletion = RootRequest { retain: None, delete, ..chain.retention("evidence", 1) };
+    let deletion = chain.retention("evidence", 1).with(Deletion::Only(Version(1)));
     assert!(matches!(send(&mut chain, &by, deletion, false), Outcome::Refused(Error::Denied(_))));
 }
 
@@ -289,19 +290,15 @@ fn a_version_is_held_by_the_request_that_writes_it_and_no_longer_than_its_token_
 fn a_deletion_that_lifts_a_hold_does_both_or_neither() {
     let (mut chain, admin) = (Chain::new(), Grant::founder());
     for (name, locked_until_ms, id) in [("locked", 500, 10), ("held", 0, 20)] {
-        let lock = Some(Lock { version: None, until: Until::At { time_ms: locked_until_ms } });
-        let retention = RootRequest { held_until_ms: 1000, lock, ..chain.retention(name, 1) };
+        let lock = Some(Until::At { time_ms: locked_until_ms });
+        let plain = chain.retention(name, 1);
+        let retention =
+            plain.clone().with(Retention { held_until_ms: 1000, lock, ..plain.retention().unwrap().clone() });
         let Outcome::Rooted(Some(root)) = send(&mut chain, &admin, retention.clone(), false) else { panic!() };
         let mut delete = |id, was_held_until_ms| {
-            let amend =
-                Some(gridvault_api::Amendment { was_held_until_ms, ..gridvault_api::Amendment::hold(&root, 0) });
-            let blank = RootRequest::blank(RequestId([id; 16]), retention.epoch, root.key.clone());
-            let outcome = send(
-                &mut chain,
-                &admin,
-                RootRequest { amend, delete: Some(Deletion::Only(root.version)), ..blank },
-                false,
-            );
+            let release = Action::ReleaseAndDelete(Amendment { was_held_until_ms, ..Amendment::hold(&root, 0) });
+            let request = RootRequest::new(RequestId([id; 16]), retention.epoch, root.key.clone(), release);
+            let outcome = send(&mut chain, &admin, request, false);
             (outcome == Outcome::Rooted(None), chain.state.roots.look_up(&admin, &root.key, None).cloned())
         };
         assert_eq!(delete(id, Some(999)), (false, Some(root.clone())));
@@ -316,8 +313,8 @@ fn an_append_token_locks_only_the_versions_that_it_wrote() {
     let retention = chain.retention("ledger", 0);
     send(&mut chain, &token(1, Role::Append), retention, false);
     let locks = [token(2, Role::Append), token(1, Role::Append), token(3, Role::Write)].map(|by| {
-        let lock = Some(Lock { version: Some(Version(1)), until: Until::At { time_ms: 1000 } });
-        let request = RootRequest { retain: None, lock, ..chain.retention("ledger", 1) };
+        let lock = Action::Lock { version: Version(1), until: Until::At { time_ms: 1000 } };
+        let request = chain.retention("ledger", 1).with(lock);
         matches!(send(&mut chain, &by, request, false), Outcome::Rooted(Some(Root { locked_until_ms: 1000, .. })))
     });
     assert_eq!(locks, [false, true, true]);
@@ -328,7 +325,7 @@ fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer(
     let (mut chain, founder) = (Chain::new(), Grant::founder());
     let other = Grant { serial: Serial(1), role: Role::Write, domain: Domain(1), ..founder.clone() };
     let request = chain.retention("ledger", 1);
-    let deletion = RootRequest { retain: None, delete: Some(Deletion::Only(Version(1))), ..request.clone() };
+    let deletion = request.clone().with(Deletion::Only(Version(1)));
     assert_eq!(send(&mut chain, &other, deletion.clone(), false), Outcome::Rooted(None));
     assert!(matches!(send(&mut chain, &founder, request, false), Outcome::Rooted(Some(_))));
     assert_eq!(send(&mut chain, &other, deletion, false), Outcome::Rooted(None));
@@ -338,19 +335,10 @@ fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer(
 fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still_work() {
     let name = "k".repeat(2000);
     let kinds: [fn(RootRequest) -> RootRequest; 7] = [
-        |it| RootRequest {
-            retain: None,
-            delete: Some(Deletion::Only(Version(1))),
-            only_if: Some(Condition::Absent),
-            ..it
-        },
-        |it| RootRequest { retain: None, delete: Some(Deletion::Only(Version(9999))), ..it },
+        |it| RootRequest { only_if: Some(Condition::Absent), ..it.with(Deletion::Only(Version(1))) },
+        |it| it.with(Deletion::Only(Version(9999))),
         |it| RootRequest { only_if: Some(Condition::Absent), ..it },
-        |it| RootRequest {
-            retain: None,
-            lock: Some(Lock { version: Some(Version(1)), until: Until::At { time_ms: 0 } }),
-            ..it
-        },
+        |it| it.with(Action::Lock { version: Version(1), until: Until::At { time_ms: 0 } }),
         |it| RootRequest { epoch: Epoch(u64::MAX), ..it },
         |it| RootRequest { id: RequestId([7; 16]), ..it },
         |it| it,
@@ -361,10 +349,7 @@ fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still
             let mut chain = Chain::new();
             chain.retain(&name, 0);
             let Outcome::Rooted(Some(held)) = chain.request(&chain.retention("held", 1)) else { panic!("no root") };
-            let hold = |chain: &Chain, id, until_ms| {
-                let amend = Some(Amendment::hold(&held, until_ms));
-                RootRequest { retain: None, amend, ..chain.retention("held", id) }
-            };
+            let hold = |chain: &Chain, id, until_ms| chain.retention("held", id).with(Amendment::hold(&held, until_ms));
             chain.request(&hold(&chain, 2, u64::MAX));
             for id in 10..300 {
                 let request = kind(chain.retention(&name, id));
@@ -377,8 +362,7 @@ fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still
             let release = hold(&chain, 3, 0);
             assert!(matches!(send(&mut chain, &by, release, is_full), Outcome::Rooted(_)));
             for name in [&name, "held"] {
-                let delete = Some(Deletion::Through(Version(9999)));
-                let deletion = RootRequest { retain: None, delete, ..chain.retention(name, 4) };
+                let deletion = chain.retention(name, 4).with(Deletion::Through(Version(9999)));
                 assert_eq!(send(&mut chain, &by, deletion, is_full), Outcome::Rooted(None));
                 assert_eq!(chain.newest(name), None);
             }
@@ -407,10 +391,7 @@ fn a_root_needs_a_receipt_and_an_epoch_that_are_honoured() {
     let old = chain.retention("ledger", 1);
     (0..2).for_each(|_| chain.advance(Vec::new()));
     let fresh = chain.retention("ledger", 2);
-    assert_eq!(
-        chain.request(&RootRequest { retain: old.retain, ..fresh.clone() }),
-        Outcome::Refused(Error::NeverApplied)
-    );
+    assert_eq!(chain.request(&fresh.clone().with(old.action)), Outcome::Refused(Error::NeverApplied));
     assert_eq!(chain.request(&RootRequest { epoch: Epoch(u64::MAX), ..fresh }), Outcome::Expired);
     assert_eq!(chain.newest("ledger"), None);
 }
@@ -492,9 +473,8 @@ fn pages_of_a_listing_name_each_root_once() {
 fn a_listing_names_a_key_once_for_each_domain_whatever_is_written_between_its_pages() {
     let write = |chain: &mut Chain, domain, id, delete: Option<u64>| {
         let mut request = chain.retention("db", id);
-        request.retain.iter_mut().for_each(|retention| retention.receipt.domain = Domain(domain));
-        request.delete = delete.map(|version| Deletion::Only(Version(version)));
-        request.retain = request.retain.filter(|_| delete.is_none());
+        request.retention_mut().unwrap().receipt.domain = Domain(domain);
+        request.action = delete.map_or(request.action, |version| Deletion::Only(Version(version)).into());
         assert!(matches!(chain.request(&request), Outcome::Rooted(_)));
     };
     let mut before = Chain::new();
@@ -630,7 +610,8 @@ fn a_state_is_not_believed_about_the_length_of_any_of_its_parts() {
             // Such a state's sums need not agree with its entries either, and it now has no entries.
             let mut chain = Chain { state, log: Vec::new() };
             chain.state.position = Position::default();
-            chain.append([leaf(2, at(container(1, 0), 1)), root(chain.retention("ledger", 2))]);
+            chain.append([leaf(2, at(container(1, 0), 1))]);
+            chain.request(&chain.retention("ledger", 2));
             chain.state.contents();
         }
     }

@@ -4,7 +4,4 @@
 //! postcard writes no field names. So a type here is never reshaped once it is released, and an enum grows only at its end.
 
 pub(crate) mod backups;
-pub mod eleven;
 pub(crate) mod map;
-pub mod ten;
-pub mod untyped;

@@ -14,7 +14,7 @@
 
 pub mod manage;
 
-use gridvault_api::{Condition, Deletion, Key, Role, Root, RootTicket, Version};
+use gridvault_api::{Condition, Deletion, Key, Retention, Role, Root, RootTicket, Version};
 use gridvault_client::{
     Change, Client,
     walk::{Entry, Walk},
@@ -231,14 +231,14 @@ async fn replace(
 ) -> S3Result<bool> {
     let key = names::bucket(bucket)?;
     let (delete, only_if) = (version.map(Deletion::Through), Some(Condition::still(version)));
-    let change = Change { delete, only_if, ..caller.record_change(&key, record).await? };
+    let retention = Retention { replaces: delete, ..caller.record_retention(&key, record).await? };
+    let change = Change { only_if, ..retention.into() };
     Ok(caller.records_client.change(&key, change).await.unless_conflict()?.is_some())
 }
 
 /// False if the record is no longer at `version`.
 async fn remove(caller: &Caller, bucket: &str, version: Version) -> S3Result<bool> {
-    let (delete, only_if) = (Some(Deletion::Through(version)), Some(Condition::Newest(version)));
-    let change = Change { delete, only_if, ..Change::default() };
+    let change = Change { only_if: Some(Condition::Newest(version)), ..Deletion::Through(version).into() };
     Ok(caller.records_client.change(&names::bucket(bucket)?, change).await.unless_conflict()?.is_some())
 }
 

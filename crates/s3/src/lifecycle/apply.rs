@@ -119,6 +119,11 @@ impl Pass<'_> {
             }
         }
         match due.current {
+            // The grid keeps it if a copy of an older version has arrived meanwhile.
+            Some(marker) if marker.is_delete_marker() => match client.displace(&[marker], &[]).await {
+                Err(Error::Refused(api::Error::Denied(_))) => Ok(()),
+                outcome => outcome.s3(),
+            },
             Some(current) => self.change(newest, self.end_of(current, &versions).await?).await,
             None => Ok(()),
         }
@@ -126,23 +131,16 @@ impl Pass<'_> {
 
     /// Deletes the version, or in a bucket with versioning hides an object. Copies from such a bucket are only hidden too.
     async fn end_of(&self, current: &Root, versions: &[Root]) -> S3Result<Change> {
-        if current.is_delete_marker() {
-            return Ok(Change { delete: Some(Deletion::Only(current.version)), ..Change::default() });
-        }
         if !versions.iter().any(|root| root.is_copy() && root.facts.kind == api::Kind::Object)
             && let (Versioning::Never, ticket) = bucket::versioning_with_ticket(&self.caller, &current.key).await?
         {
-            return Ok(Change {
-                delete: Some(Deletion::Through(current.version)),
-                ticket: Some(ticket),
-                ..Change::default()
-            });
+            return Ok(Change { ticket: Some(ticket), ..Deletion::Through(current.version).into() });
         }
         let marker = Description { is_delete_marker: true, ..Description::default() };
         let (facts, receipt) =
             (Facts::of(marker.kind()), self.caller.client.store(&current.key, stream::empty()).await.s3()?);
         let retention = Retention { metadata: marker.encode_for(&facts)?, facts, ..Retention::of(receipt) };
-        Ok(Change { retain: Some(retention), ..Change::default() })
+        Ok(retention.into())
     }
 
     /// Does nothing if a lock forbids it, or if the key has another newest version, as when a deletion has been undone.

@@ -5,7 +5,7 @@
 //! finds a claim cancels that request, and so learns either that it has made the object or that it never will (R2).
 //! Only then may the record be claimed again or deleted, by compare-and-swap too.
 
-use gridvault_api::{self as api, Condition, Deletion, Role, Root, Serial, Version};
+use gridvault_api::{self as api, Condition, Deletion, Retention, Role, Root, Serial, Version};
 use gridvault_client::{Change, Error, RequestName};
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
@@ -130,11 +130,9 @@ impl Recorded {
 
     /// Replaces the record, unless it is no longer at `version`. Returns its new version.
     async fn replace(&self, caller: &Caller, version: Version, record: &State) -> S3Result<Version> {
-        let change = Change {
-            delete: Some(Deletion::Through(version)),
-            only_if: Some(Condition::Newest(version)),
-            ..caller.record_change(&self.root.key, record).await?
-        };
+        let replaces = Some(Deletion::Through(version));
+        let retention = Retention { replaces, ..caller.record_retention(&self.root.key, record).await? };
+        let change = Change { only_if: Some(Condition::Newest(version)), ..retention.into() };
         Ok(caller.records_client.change(&self.root.key, change).await.s3()?.ok_or_else(conflict)?.version)
     }
 }

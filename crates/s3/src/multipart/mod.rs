@@ -78,7 +78,7 @@ pub async fn create(
     let (state, name) =
         (State::new(caller, upload, object.map(|it| it.root.version)), UploadName::fresh(key, now_ms()));
     let record = name.record()?;
-    caller.records_client.change(&record, caller.record_change(&record, &state).await?).await.s3()?;
+    caller.records_client.change(&record, caller.record_retention(&record, &state).await?).await.s3()?;
     Ok(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
@@ -123,8 +123,8 @@ pub async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> 
 /// Deletes an upload, unless its record is no longer at `version`. The record goes first, so that nobody finds an upload
 /// with missing parts. If this fails half way, the sweep deletes the remaining parts.
 async fn discard(records_client: &Client, name: &UploadName, version: Version) -> S3Result<bool> {
-    let (delete, only_if) = (Some(Deletion::Through(version)), Some(Condition::Newest(version)));
-    let deleted = records_client.change(&name.record()?, Change { delete, only_if, ..Change::default() }).await;
+    let change = Change { only_if: Some(Condition::Newest(version)), ..Deletion::Through(version).into() };
+    let deleted = records_client.change(&name.record()?, change).await;
     if deleted.unless_conflict()?.is_none() {
         return Ok(false);
     }
@@ -139,6 +139,5 @@ async fn discard_parts(records_client: &Client, name: &UploadName) -> S3Result<(
 }
 
 async fn delete(records_client: &Client, root: Root) -> gridvault_client::Result<()> {
-    let change = Change { delete: Some(Deletion::Through(root.version)), ..Change::default() };
-    records_client.change(&root.key, change).await.map(drop)
+    records_client.change(&root.key, Deletion::Through(root.version)).await.map(drop)
 }

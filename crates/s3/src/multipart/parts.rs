@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use gridvault_api::{Key, Retention, Root};
 use gridvault_block::Receipt;
-use gridvault_client::Change;
 use hyper::HeaderMap;
 use s3s::{
     S3Request, S3Response, S3Result,
@@ -42,11 +41,8 @@ impl Part {
     }
 
     async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt) -> S3Result<Root> {
-        let change = Change {
-            retain: Some(Retention { metadata: self.encode()?, ..Retention::of(receipt) }),
-            ..Change::default()
-        };
-        caller.records_client.change(key, change).await.s3()?.ok_or_else(|| s3_error!(InternalError))
+        let retention = Retention { metadata: self.encode()?, ..Retention::of(receipt) };
+        caller.records_client.change(key, retention).await.s3()?.ok_or_else(|| s3_error!(InternalError))
     }
 }
 

@@ -1,7 +1,7 @@
 //! `DeleteObject` and `DeleteObjects`: deletes versions, or adds a delete marker on top of those that must stay.
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Amendment, Condition, Deletion, Key, Role};
+use gridvault_api::{Action, Amendment, Condition, Deletion, Key, Role};
 use gridvault_client::Change;
 use s3s::{S3Result, dto::*, s3_error};
 
@@ -134,16 +134,17 @@ impl DeleteRequest {
                     history if history.has_backups => return self.hide(caller, key, settings).await.map(Some),
                     // Conditional even if this request is not. A write that came in between may have been conditional,
                     // and then cannot be ordered after this deletion.
-                    history => (history.deletion_of_all(), Some(Condition::Newest(version))),
+                    history => (history.deletion_of_all().ok_or_else(conflict)?, Some(Condition::Newest(version))),
                 },
                 Some(NULL) if History::up_to(caller, &object.root).await?.nulls.len() > 1 => {
                     return Err(s3_error!(InvalidRequest, "several versions were written as null; list their ids"));
                 }
-                Some(_) => (Some(Deletion::Only(version)), None),
+                Some(_) => (Deletion::Only(version), None),
             };
             let amend = self.bypass(caller, &object);
             let client = if amend.is_some() { &caller.amend_client } else { &caller.client };
-            let change = Change { delete, only_if, amend, ticket, ..Change::default() };
+            let action = amend.map_or(Action::Delete(delete), Action::ReleaseAndDelete);
+            let change = Change { only_if, ticket, ..action.into() };
             if client.change(key, change).await.unless_conflict()?.is_some() {
                 return Ok(Some(object));
             }

@@ -117,7 +117,7 @@ pub async fn for_each_version(caller: &Caller, key: &Key, mut visit: impl FnMut(
 /// The write has succeeded, whatever becomes of this. A version that is locked stays, and the next write tries again.
 pub async fn delete_leftovers(caller: &Caller, key: &Key, leftovers: &[Version], ticket: Option<RootTicket>) {
     for &version in leftovers {
-        let change = Change { delete: Some(Deletion::Only(version)), ticket, ..Change::default() };
+        let change = Change { ticket, ..Deletion::Only(version).into() };
         if let Err(error) = caller.client.change(key, change).await {
             tracing::warn!(%error, %key, %version, "a version that was replaced stays");
         }

@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{GridTime, Key, Lock, Role, Until};
-use gridvault_client::Change;
+use gridvault_api::{Action, GridTime, Key, Role, Until};
 use hyper::HeaderMap;
 use s3s::{S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
@@ -48,12 +47,12 @@ impl Protection {
     }
 
     /// The lock and the holds that a new version gets in this bucket. Fails if the caller may not set them.
-    pub async fn within(self, caller: &Caller, key: &Key, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
+    pub async fn within(self, caller: &Caller, key: &Key, bucket: &Settings) -> S3Result<(Option<Until>, Holds)> {
         let is_governed = bucket.default_lock.is_some_and(|lock| lock.mode == Mode::Governance);
         self.at(time_if(self.retention.is_some() || is_governed, caller, key).await?.latest_ms, caller, bucket)
     }
 
-    fn at(self, now_ms: u64, caller: &Caller, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
+    fn at(self, now_ms: u64, caller: &Caller, bucket: &Settings) -> S3Result<(Option<Until>, Holds)> {
         if self.retention.is_some() || self.legal_hold.is_some() {
             check_enabled(bucket)?;
         }
@@ -72,10 +71,7 @@ impl Protection {
             (None, Some(lock)) => (None, now_ms.saturating_add(lock.days() * DAY_MS)),
             (None, None) => (None, 0),
         };
-        Ok((
-            until.map(|until| Lock { version: None, until }),
-            Holds { governed_until_ms, legal: self.legal_hold, is_legal_copied: false },
-        ))
+        Ok((until, Holds { governed_until_ms, legal: self.legal_hold, is_legal_copied: false }))
     }
 }
 
@@ -175,8 +171,8 @@ async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) 
     };
     govern(&object)?;
     if mode == Mode::Compliance {
-        let lock = Some(Lock { version: Some(object.root.version), until: Until::At { time_ms: until_ms } });
-        if caller.client.change(&object.root.key, Change { lock, ..Change::default() }).await.if_found()?.is_none() {
+        let lock = Action::Lock { version: object.root.version, until: Until::At { time_ms: until_ms } };
+        if caller.client.change(&object.root.key, lock).await.if_found()?.is_none() {
             return Ok(false);
         }
     }

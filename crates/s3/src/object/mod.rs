@@ -177,7 +177,7 @@ impl Object {
             annotation: Annotation::new(description.tags.clone(), description.holds).encode()?,
             held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
         };
-        let change = Change { amend: Some(amendment), only_if, ..Change::default() };
+        let change = Change { only_if, ..amendment.into() };
         Ok(caller.amend_client.change(key, change).await.unless_conflict()?.flatten().map(Self::from))
     }
 

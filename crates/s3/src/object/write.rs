@@ -132,14 +132,14 @@ impl Draft {
             let (boot, uptime) = gridvault_os::uptime();
             let order = WriteOrder { epoch: receipt.epoch, boot, uptime_ms: uptime.as_millis() as u64 };
             let facts = Facts { order: Some(order), ..Facts::of(self.description.kind()) };
-            let retain =
-                Some(Retention { metadata: self.description.encode_for(&facts)?, facts, ..Retention::of(receipt) });
+            let (metadata, held_until_ms) = (self.description.encode_for(&facts)?, holds.until_ms());
+            let retention =
+                Retention { metadata, facts, replaces: delete, lock, held_until_ms, ..Retention::of(receipt) };
             let only_if = match &self.on_top_of {
                 Some((newest, source)) => Some(Condition::still_with(*newest, source)),
                 None => insists.then(|| Condition::still(version)),
             };
-            let (held_until_ms, blocks) = (holds.until_ms(), self.blocks.clone());
-            let change = Change { retain, delete, only_if, lock, held_until_ms, ticket, blocks, ..Change::default() };
+            let change = Change { action: retention.into(), only_if, ticket, blocks: self.blocks.clone() };
             match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) if self.on_top_of.is_some() => break,
                 Err(Error::Refused(api::Error::Conflict)) => {}

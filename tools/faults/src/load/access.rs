@@ -5,7 +5,7 @@
 
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo, Key,
-    ListRequest, NewToken, Pace, Placement, QueryIntent, Result, Role, Root, RootRequest, Token, TokenKey,
+    ListRequest, NewToken, Pace, Placement, QueryIntent, Result, Role, Root, Token, TokenKey,
 };
 use gridvault_block::{Receipt, Salt};
 use gridvault_grpc::ClientConfig;
@@ -202,8 +202,8 @@ impl Caller {
         let (key, tree) = (self.fresh_name().parse()?, self.fresh_tree(1));
         let receipt = self.store(&tree).await?;
         let root = self.retain(&key, receipt).await?;
-        let amend = Some(Amendment { annotation: "forged".into(), ..Amendment::hold(&root, 0) });
-        let (request, gateway) = (RootRequest { amend, ..self.request(&key, None, None) }, self.any_gateway().remote);
+        let amend = Amendment { annotation: "forged".into(), ..Amendment::hold(&root, 0) };
+        let (request, gateway) = (self.request_to(&key, |_| amend.into()), self.any_gateway().remote);
         self.trespass("a write token to amend a version", gateway.commit(Vec::new(), request, &|| true)).await;
         self.cross_domains(&lesser.visitor, &root, receipt).await?;
 

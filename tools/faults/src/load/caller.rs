@@ -9,8 +9,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, QueryIntent,
-    RequestId, Result, Retention, Root, RootRequest, Version,
+    Action, AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace,
+    QueryIntent, RequestId, Result, Retention, Root, RootRequest, Until, Version,
 };
 use gridvault_block::{Address, Compressed, Epoch, Receipt};
 use rand::prelude::*;
@@ -193,24 +193,23 @@ impl Caller {
         self.walk(vec![top], &mut BTreeSet::new()).await
     }
 
+    /// A request to retain a tree, to delete, or to do both.
     pub fn request(&mut self, key: &Key, retain: Option<Receipt>, delete: Option<Deletion>) -> RootRequest {
+        self.request_to(key, |tag| match retain {
+            Some(receipt) => Retention { replaces: delete, ..Retention::from_marks(receipt, tag.into()) }.into(),
+            None => delete.expect("a request that retains nothing deletes").into(),
+        })
+    }
+
+    /// `action` is given a tag that no other request has.
+    pub fn request_to(&mut self, key: &Key, action: impl FnOnce(String) -> Action) -> RootRequest {
         let tag = self.fresh_name();
         let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
-        let retain = retain.map(|receipt| Retention::from_marks(receipt, tag.into()));
-        RootRequest {
-            displace: None,
-            refusal: None,
-            id,
-            epoch: self.load.epoch().max(Epoch::FIRST),
-            key: key.clone(),
-            retain,
-            delete,
-            only_if: None,
-            lock: None,
-            held_until_ms: 0,
-            amend: None,
-            ticket: None,
-        }
+        RootRequest::new(id, self.load.epoch().max(Epoch::FIRST), key.clone(), action(tag))
+    }
+
+    pub fn locking_request(&mut self, key: &Key, receipt: Receipt, lock: Option<Until>) -> RootRequest {
+        self.request_to(key, |tag| Retention { lock, ..Retention::from_marks(receipt, tag.into()) }.into())
     }
 
     pub async fn send(&mut self, request: &RootRequest) -> Result<Option<Root>> {

@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{BlockApi, Condition, Deletion, Error, Lock, Result, RootRequest, Until, Version};
+use gridvault_api::{Action, BlockApi, Condition, Deletion, Error, Result, RootRequest, Until};
 use rand::prelude::*;
 
 use super::caller::Caller;
 
 /// Far more than clocks jump by.
 const LOCK_FOR: Duration = Duration::from_secs(20 * 365 * 86400);
-
-fn lock(version: Option<Version>) -> Option<Lock> {
-    Some(Lock { version, until: Until::After(LOCK_FOR) })
-}
 
 impl Caller {
     /// Changes a key that others are changing too, but only if it is still as it was seen.
@@ -38,17 +34,16 @@ impl Caller {
         let older = self.store(&trees[0]).await?;
         self.retain(&key, older).await?;
         let (receipt, is_born_locked) = (self.store(&trees[1]).await?, self.dice.random_ratio(1, 3));
-        let request =
-            RootRequest { lock: lock(None).filter(|_| is_born_locked), ..self.request(&key, Some(receipt), None) };
+        let request = self.locking_request(&key, receipt, is_born_locked.then_some(Until::After(LOCK_FOR)));
         let Some(root) = self.send(&request).await? else { return Ok(()) };
         let (only, through) = (Some(Deletion::Only(root.version)), Some(Deletion::Through(root.version)));
         if is_born_locked {
-            let lock = Some(Lock { version: Some(root.version), until: Until::After(Duration::from_millis(1)) });
-            let (request, gateway) =
-                (RootRequest { lock, ..self.request(&key, None, None) }, self.any_gateway().remote);
+            let lock = Action::Lock { version: root.version, until: Until::After(Duration::from_millis(1)) };
+            let (request, gateway) = (self.request_to(&key, |_| lock), self.any_gateway().remote);
             self.trespass("a lock to be shortened", gateway.commit(Vec::new(), request, &|| true)).await;
         } else {
-            let locking = RootRequest { lock: lock(Some(root.version)), ..self.request(&key, None, None) };
+            let locking =
+                self.request_to(&key, |_| Action::Lock { version: root.version, until: Until::After(LOCK_FOR) });
             let (deleting, mut rival) = (self.request(&key, None, only), self.companion());
             // Either may win.
             let _ = tokio::join!(self.send(&locking), rival.send(&deleting));

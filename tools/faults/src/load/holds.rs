@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Amendment, BlockApi, Deletion, Error, Key, Lock, Result, Root, RootRequest, Until};
+use gridvault_api::{Amendment, BlockApi, Deletion, Error, Key, Result, Root, RootRequest, Until};
 use rand::prelude::*;
 
 use super::{
@@ -30,7 +30,7 @@ impl Caller {
 
     pub async fn short_locker(&mut self) -> Result<()> {
         let (since, lasts) = (now(), self.dice.random_range(3..10) * SECOND);
-        let lock = Lock { version: None, until: Until::After(Duration::from_micros(lasts)) };
+        let lock = Until::After(Duration::from_micros(lasts));
         let root = self.retain_aside(Some(lock)).await?;
         let latest_end = now() + lasts;
         let guard = Guard::Locked { since, earliest_end: since + lasts, latest_end };
@@ -44,7 +44,7 @@ impl Caller {
         for _ in 0..2 {
             let amendment = Amendment { annotation: self.fresh_name().into(), ..Amendment::hold(&root, 0) };
             root.annotation = amendment.annotation.clone();
-            let request = RootRequest { amend: Some(amendment), ..self.request(&root.key, None, None) };
+            let request = self.request_to(&root.key, |_| amendment.into());
             self.send_aside(&request).await?;
             self.sleep_epochs(0..3).await;
             let (start, key) = (now(), &root.key);
@@ -55,17 +55,16 @@ impl Caller {
         Ok(())
     }
 
-    async fn retain_aside(&mut self, lock: Option<Lock>) -> Result<Root> {
+    async fn retain_aside(&mut self, lock: Option<Until>) -> Result<Root> {
         let (name, tree) = (self.fresh_name(), self.fresh_tree(1));
         let key: Key = format!("{}guarded/{name}", self.load.aside).parse()?;
         let receipt = self.store(&tree).await?;
-        let request = RootRequest { lock, ..self.request(&key, Some(receipt), None) };
+        let request = self.locking_request(&key, receipt, lock);
         self.send_aside(&request).await?.ok_or_else(|| Error::Invalid("no root was returned".into()))
     }
 
     async fn hold(&mut self, root: &Root, held_until_ms: u64) -> Result<()> {
-        let amend = Some(Amendment::hold(root, held_until_ms));
-        let request = RootRequest { amend, ..self.request(&root.key, None, None) };
+        let request = self.request_to(&root.key, |_| Amendment::hold(root, held_until_ms).into());
         self.send_aside(&request).await.map(drop)
     }
 

@@ -166,15 +166,18 @@ impl BlockApi for Tap {
 
     async fn commit(&self, blocks: Vec<NewBlock>, mut sent: RootRequest, _: IsAwaited<'_>) -> Result<Option<Root>> {
         gridvault_api::write_carried(self, blocks, &mut sent).await?;
-        let retain = sent.retain.as_ref();
+        let retain = sent.retention();
         let request = SentRoot {
             id: Id::of(&sent.id.0),
             epoch: sent.epoch.0,
             key: sent.key.to_string(),
             retain: retain.map(|retain| ((&retain.receipt).into(), String::from_utf8_lossy(&retain.metadata).into())),
-            delete: sent.delete,
+            delete: sent.deletion(),
             only_if: sent.only_if,
-            locks: sent.lock.map(|lock| lock.version.map_or(Locks::New, Locks::Old)),
+            locks: match sent.action {
+                gridvault_api::Action::Lock { version, .. } => Some(Locks::Old(version)),
+                _ => sent.lock().map(|_| Locks::New),
+            },
         };
         self.record(self.remote.commit(Vec::new(), sent, &|| true), |answer| Event::WriteRoot {
             request,

@@ -216,31 +216,25 @@ impl Enemy<'_> {
                     (if only { Deletion::Only } else { Deletion::Through })(Version(version.get()))
                 });
                 let only_if = (id >= 128).then(|| Condition::still((id % 4 > 0).then_some(Version((id % 4).into()))));
+                let until = Until::After(Duration::from_secs(epoch.get()));
+                let action = match (retain, delete) {
+                    (Some(retention), replaces) => {
+                        Retention { replaces, lock: (id % 8 == 7).then_some(until), ..retention }.into()
+                    }
+                    (None, Some(deletion)) => deletion.into(),
+                    (None, None) => gridvault_api::Action::Lock { version: Version(1), until },
+                };
                 let request = RootRequest {
-                    id: RequestId([id; 16]),
-                    epoch: Epoch(epoch.get()),
-                    key: key(name),
-                    retain,
-                    delete,
                     only_if,
-                    lock: (id % 8 == 7).then_some(gridvault_api::Lock {
-                        version: (id % 16 == 7).then_some(Version(1)),
-                        until: Until::After(Duration::from_secs(epoch.get())),
-                    }),
-                    held_until_ms: 0,
-                    amend: None,
-                    displace: None,
-                    refusal: None,
-                    ticket: None,
+                    ..RootRequest::new(RequestId([id; 16]), Epoch(epoch.get()), key(name), action)
                 };
                 gateway.write_root(request).await?;
             }
             Call::Roots(held, keys) => {
                 let receipt = self.held(held);
                 for key in (0..keys % 8).map(key) {
-                    let retain = Some(Retention::of(receipt));
-                    let blank = RootRequest::blank(RequestId([keys; 16]), receipt.epoch, key);
-                    gateway.write_root(RootRequest { retain, ..blank }).await?;
+                    let retain = Retention::of(receipt);
+                    gateway.write_root(RootRequest::new(RequestId([keys; 16]), receipt.epoch, key, retain)).await?;
                 }
             }
             Call::LookUp(name, version) => {
@@ -286,12 +280,13 @@ impl Enemy<'_> {
             Call::Lock { key: name, version, until: (at, time) } => {
                 let until =
                     if at { Until::At { time_ms: time.get() } } else { Until::After(Duration::from_secs(time.get())) };
-                let lock = Some(gridvault_api::Lock { version: Some(Version(version.get())), until });
-                let blank = RootRequest::blank(RequestId([time.0; 16]), self.held(Held(0)).epoch, key(name));
-                gateway.write_root(RootRequest { lock, ..blank }).await?;
+                let lock = gridvault_api::Action::Lock { version: Version(version.get()), until };
+                gateway
+                    .write_root(RootRequest::new(RequestId([time.0; 16]), self.held(Held(0)).epoch, key(name), lock))
+                    .await?;
             }
             Call::Amend { key: name, version, metadata, held_until } => {
-                let amend = Some(Amendment {
+                let amend = Amendment {
                     version: Version(version.get()),
                     was_held_until_ms: None,
                     was: Bytes::new(),
@@ -299,9 +294,16 @@ impl Enemy<'_> {
                     held_until_ms: held_until.get(),
                     is_copied: held_until.0 % 2 == 0,
                     disowns: held_until.0 % 3 == 0,
-                });
-                let blank = RootRequest::blank(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name));
-                gateway.write_root(RootRequest { amend, ..blank }).await?;
+                    vouches: held_until.0 % 5 == 0,
+                };
+                gateway
+                    .write_root(RootRequest::new(
+                        RequestId([held_until.0; 16]),
+                        self.held(Held(0)).epoch,
+                        key(name),
+                        amend,
+                    ))
+                    .await?;
             }
             Call::Token { name, role, confined, longest_lock, room, bear } => {
                 let token = NewToken {

@@ -122,7 +122,8 @@ pub fn run(input: &[u8]) {
             4 => drop(client.postpone(Epoch::FIRST).await),
             5 => drop(client.read(addresses).await),
             6 => {
-                let request = RootRequest::blank(RequestId([0; 16]), Epoch::FIRST, key);
+                let request =
+                    RootRequest::new(RequestId([0; 16]), Epoch::FIRST, key, gridvault_api::Deletion::Only(Version(1)));
                 drop(client.write_root(request).await);
             }
             7 => drop(client.look_up(key, None).await),

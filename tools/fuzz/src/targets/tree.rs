@@ -83,8 +83,18 @@ pub fn run(input: &[u8]) {
         Policy { last: 1, hourly: 1, daily: 1, weekly: 1, monthly: 1, yearly: 1, within: Some(Default::default()) };
     let (reads_catalogs, deletes_markers, zone) = (true, true, TimeZone::UTC);
     let (trusts_dates, trusts_appends, together) = (false, false, true);
-    Judge { policy, now_ms: 0, reads_catalogs, deletes_markers, zone, trusts_dates, trusts_appends, trusts_unproved: false, together }
-        .verdict(&mut [root.clone()], |_| false);
+    Judge {
+        policy,
+        now_ms: 0,
+        reads_catalogs,
+        deletes_markers,
+        zone,
+        trusts_dates,
+        trusts_appends,
+        trusts_unproved: false,
+        together,
+    }
+    .verdict(&mut [root.clone()], |_| false);
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));
         let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);

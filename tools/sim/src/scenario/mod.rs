@@ -121,8 +121,8 @@ impl SimGrid {
     /// Writes a root for a tree that has been stored block by block.
     pub fn retain(&self, name: &str, top: gridvault_block::Receipt) -> gridvault_api::Result<Option<Root>> {
         use gridvault_api::{RequestId, Retention, RootRequest};
-        let retain = Some(Retention::from_marks(top, self.grid().transcript.begin_backup(None)));
-        let request = &RootRequest { retain, ..RootRequest::blank(RequestId(top.mac), top.epoch, key(name)) };
+        let retain = Retention::from_marks(top, self.grid().transcript.begin_backup(None));
+        let request = &RootRequest::new(RequestId(top.mac), top.epoch, key(name), retain);
         self.with(async |user| {
             Ok(user.call(|link| async move { link.commit(Vec::new(), request.clone(), &|| true).await }).await)
         })
@@ -131,9 +131,9 @@ impl SimGrid {
     /// Gives a stored tree another key, with nothing but a commit, and says how long that took.
     pub fn retain_again(&self, name: &str, top: Receipt) -> (Result<Root, String>, Duration) {
         self.with(async |user| {
-            let retain = Some(gridvault_api::Retention::from_marks(top, user.grid.transcript.begin_backup(None)));
+            let retain = gridvault_api::Retention::from_marks(top, user.grid.transcript.begin_backup(None));
             let began = tokio::time::Instant::now();
-            let root = user.client.change(&key(name), gridvault_client::Change { retain, ..Default::default() }).await;
+            let root = user.client.change(&key(name), retain).await;
             Ok((root.map(|root| root.expect("it retains")).map_err(|error| error.to_string()), began.elapsed()))
         })
     }

@@ -229,8 +229,8 @@ fn r22_a_receipt_that_was_derived_from_a_lost_block_is_still_good() {
     grid.abandon(first()).unwrap();
     grid.wait_for_map(|map| map.collection.epoch > derived.epoch);
     grid.wait(Duration::from_secs(1));
-    let (retain, name) = (Some(Retention::from_marks(derived, Bytes::new())), name("late", false));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), key(&name)) };
+    let (retain, name) = (Retention::from_marks(derived, Bytes::new()), name("late", false));
+    let request = RootRequest::new(RequestId([1; 16]), grid.epoch(), key(&name), retain);
     grid.call(&grid.peers()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await).unwrap();
     grid.let_go();
     assert!(!grid.carry_out(GC).collection.audit_failed);

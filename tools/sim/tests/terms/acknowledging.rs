@@ -26,8 +26,8 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
     let forged = Receipt { address: Address([7; 32]), ..receipt(&grid, gateway, root.address) };
     assert!(matches!(write(&grid, gateway, &parent_of(forged)), Err(Error::Invalid(_))));
 
-    let retain = Some(Retention::of(forged));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), forged.epoch, key("a")) };
+    let retain = Retention::of(forged);
+    let request = RootRequest::new(RequestId([1; 16]), forged.epoch, key("a"), retain);
     assert!(matches!(
         grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await),
         Err(Error::Invalid(_))

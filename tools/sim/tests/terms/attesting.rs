@@ -56,8 +56,8 @@ fn commit(grid: &SimGrid, gateway: &str, top: Receipt, victims: &[String]) -> Re
         slots.iter().filter(|slot| victims.contains(&map.nodes[&slot.owner.node].info.name)).count()
     };
     let key = (0..20).map(|number| key(&format!("key{number}"))).min_by_key(victims_under).unwrap();
-    let retain = Some(Retention::of(top));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), top.epoch, key) };
+    let retain = Retention::of(top);
+    let request = RootRequest::new(RequestId([1; 16]), top.epoch, key, retain);
     grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await.map(drop))
 }
 

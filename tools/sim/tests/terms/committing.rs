@@ -56,7 +56,7 @@ impl Halves {
 }
 
 fn root_over(top: Receipt, name: &str, id: u8) -> RootRequest {
-    RootRequest { retain: Some(Retention::of(top)), ..RootRequest::blank(RequestId([id; 16]), top.epoch, key(name)) }
+    RootRequest::new(RequestId([id; 16]), top.epoch, key(name), Retention::of(top))
 }
 
 #[test]
@@ -425,8 +425,8 @@ fn r14_a_block_that_was_collected_after_its_receipt_had_expired_is_not_called_lo
     let data = grid.data(100);
     let receipt = grid.store(&leaf(&data, Compressed::raw(data.clone()))).unwrap();
     grid.collect();
-    let retain = Some(Retention::from_marks(receipt, Bytes::new()));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId(receipt.mac), grid.epoch(), key("late")) };
+    let retain = Retention::from_marks(receipt, Bytes::new());
+    let request = RootRequest::new(RequestId(receipt.mac), grid.epoch(), key("late"), retain);
     let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await);
     assert_eq!(answer, Err(Error::NeverApplied));
 }

@@ -63,8 +63,8 @@ fn r21_a_root_over_a_derived_receipt_outlives_the_parent() {
     let gateway = &grid.peers()[5];
     let pair = Pair::write(&grid, gateway);
     let receipt = pair.derive(&grid, gateway).unwrap().unwrap()[0];
-    let retain = Some(Retention::of(receipt));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), receipt.epoch, key("leaf")) };
+    let retain = Retention::of(receipt);
+    let request = RootRequest::new(RequestId([1; 16]), receipt.epoch, key("leaf"), retain);
     grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await).unwrap();
     // The transcript knows nothing of this root, so the blocks that are left are counted here.
     let status = grid.carry_out(AdminCommand::Collect { audit: true });

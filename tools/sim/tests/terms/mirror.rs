@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join;
 use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, ListRequest, Role, Until, Version};
-use gridvault_client::{Change, PutOptions, SyncOptions, Synced, Wholeness};
+use gridvault_client::{PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Site, Sites};
 use tokio::time::sleep;
 
@@ -114,8 +114,8 @@ fn r23_a_mirror_keeps_a_series_whose_every_listing_is_overtaken() {
 fn r23_a_mirror_lifts_only_the_holds_that_it_has_copied() {
     sites().run(async |first, second| {
         let hold = async |site: &Site, name: &str, until_ms: u64| {
-            let amend = Some(Amendment::hold(&site.client.look_up(&key(name), None).await.unwrap(), until_ms));
-            site.client.change(&key(name), Change { amend, ..Change::default() }).await.unwrap();
+            let amend = Amendment::hold(&site.client.look_up(&key(name), None).await.unwrap(), until_ms);
+            site.client.change(&key(name), amend).await.unwrap();
         };
         for name in ["both", "source", "target"] {
             first.back_up(name, &first.data(100)).await;
@@ -231,9 +231,8 @@ fn r23_a_backup_that_follows_a_rollback_is_the_newest_copy_despite_its_number() 
 fn a_sync_overwrites_the_annotation_neither_of_an_own_hold_nor_of_a_returned_version() {
     sites().run(async |first, second| {
         let annotate = async |site: &Site, note: &'static str, until_ms: u64| {
-            let amend =
-                Some(Amendment { annotation: note.into(), ..Amendment::hold(&site.versions().await[0], until_ms) });
-            site.client.change(&key("db"), Change { amend, ..Change::default() }).await.unwrap();
+            let amend = Amendment { annotation: note.into(), ..Amendment::hold(&site.versions().await[0], until_ms) };
+            site.client.change(&key("db"), amend).await.unwrap();
         };
         let original = first.add_version("db").await;
         sync(first, second).await;

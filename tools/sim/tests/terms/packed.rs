@@ -189,8 +189,7 @@ fn a_domain_that_requires_a_secret_refuses_plain_leaves_and_versions() {
     for plain in [block(Compressed::raw("text".into()), &[], FIRST), block(open_delta, &[sealed], FIRST)] {
         assert_eq!(write(grid, gateway, &plain), Err(Error::needs_secret()));
     }
-    let blank = RootRequest::blank(RequestId([1; 16]), sealed.epoch, key("plain"));
-    let request = RootRequest { retain: Some(Retention::of(sealed)), ..blank };
+    let request = RootRequest::new(RequestId([1; 16]), sealed.epoch, key("plain"), Retention::of(sealed));
     assert_eq!(
         grid.call(gateway, async |gateway| gateway.commit(Vec::new(), request, &|| true).await),
         Err(Error::needs_secret())

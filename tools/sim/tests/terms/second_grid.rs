@@ -8,7 +8,7 @@ use gridvault_api::{
     self as api, AdminCommand, Completeness, Deletion, DomainChange, Facts, Origin, Retention, Role, Root, Until,
     Version, VersionId,
 };
-use gridvault_client::{Change, Error, PutOptions, SyncOptions, Synced, Wholeness};
+use gridvault_client::{Error, PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Shape, Site, Sites};
 use tokio::time::sleep;
 
@@ -38,8 +38,8 @@ pub fn numbers(roots: &[Root]) -> Vec<u64> {
 async fn retain(site: &Site, role: Role, facts: Facts) -> Result<Root, Error> {
     let client = site.client_as(role);
     let receipt = client.store(&key("db"), futures::stream::iter([Ok(site.data(100))])).await?;
-    let retain = Some(Retention { facts, ..Retention::of(receipt) });
-    client.change(&key("db"), Change { retain, ..Change::default() }).await.map(Option::unwrap)
+    let retain = Retention { facts, ..Retention::of(receipt) };
+    client.change(&key("db"), retain).await.map(Option::unwrap)
 }
 
 fn is_denied<T>(outcome: Result<T, Error>) -> bool {

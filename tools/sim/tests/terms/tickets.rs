@@ -14,8 +14,7 @@ fn deletion(grid: &SimGrid, name: &str) -> RootRequest {
     let root = grid.back_up(name, &grid.data(100));
     let ticket = grid.call(&gateway(grid), async |gateway| gateway.ticket(key(name)).await).unwrap();
     let id = RequestId(root.id.0);
-    let blank = RootRequest::blank(id, grid.epoch(), key(name));
-    RootRequest { delete: Some(Deletion::Only(root.version)), ticket: Some(ticket), ..blank }
+    RootRequest { ticket: Some(ticket), ..RootRequest::new(id, grid.epoch(), key(name), Deletion::Only(root.version)) }
 }
 
 fn gateway(grid: &SimGrid) -> String {

@@ -37,11 +37,11 @@ fn beside_a_policy(keys: [&str; 2], meanwhile: impl FnOnce(&SimGrid, &Grant)) ->
 }
 
 fn remove(grid: &SimGrid, by: &Grant, key: &str, version: u64) {
-    change(grid, by, key, |request| request.delete = Some(Deletion::Only(Version(version)))).unwrap();
+    change(grid, by, key, Deletion::Only(Version(version))).unwrap();
 }
 
-fn displacement(doomed: &Root, successors: &[&Root]) -> Option<Box<Displacement>> {
-    Displacement::all_of(&[doomed], successors).pop().map(Box::new)
+fn displacement(doomed: &Root, successors: &[&Root]) -> Displacement {
+    Displacement::all_of(&[doomed], successors).remove(0)
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn removing_another_key_does_not_cost_a_policy_its_pass() {
     grid.hold(Leg::Request, |_, write: WriteRoot| write.by.serial == Serial::RETENTION);
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(2));
-    change(&grid, &acme, "other", |it| it.delete = Some(Deletion::of(&old))).unwrap();
+    change(&grid, &acme, "other", Deletion::of(&old)).unwrap();
     grid.let_go();
     // Less than the pause before another pass, of which an epoch has only a few.
     grid.wait(Duration::from_secs(1));
@@ -82,8 +82,7 @@ fn r24_a_successor_in_another_key_must_be_there_unhidden_and_the_callers_own() {
     let foreign = put(&grid, &globex, "db/4");
     remove(&grid, &acme, "db/2", 1);
     put_as(&grid, &acme, "db/3", Facts::of(Kind::DeleteMarker));
-    let displace =
-        |by, successors: &[&Root]| change(&grid, by, "db/1", |it| it.displace = displacement(&old, successors));
+    let displace = |by, successors: &[&Root]| change(&grid, by, "db/1", displacement(&old, successors));
     for gone in [&removed, &hidden, &foreign] {
         assert_eq!(displace(&acme, &[gone]), Err(Error::Conflict), "{}", gone.key);
     }
@@ -108,13 +107,13 @@ fn grid_with_an_old_term() -> (SimGrid, Grant) {
     (grid, acme)
 }
 
-fn blank(grid: &SimGrid, root: &Root) -> RootRequest {
-    RootRequest::blank(RequestId(root.id.0), grid.epoch(), root.key.clone())
+fn request_on(grid: &SimGrid, root: &Root, action: impl Into<gridvault_api::Action>) -> RootRequest {
+    RootRequest::new(RequestId(root.id.0), grid.epoch(), root.key.clone(), action)
 }
 
 /// Lets `removal` land after the successors of `expiry` have been checked, and before it arrives.
 fn overtake(grid: &SimGrid, by: &Grant, expiry: RootRequest, removal: RootRequest) {
-    grid.hold(Leg::Request, |_, write: WriteRoot| write.request.displace.is_some());
+    grid.hold(Leg::Request, |_, write: WriteRoot| write.request.displacement().is_some());
     let outcomes = grid.call_as(&grid.peers()[1], by.clone(), async |gateway| {
         let removing = async {
             sleep(Duration::from_millis(300)).await;
@@ -137,10 +136,15 @@ fn r24_a_removal_by_name_stops_a_deletion_whose_gateway_has_already_seen_the_suc
     for (deletes, kind, expected) in ways {
         let (grid, acme) = grid_with_an_old_term();
         let [good, spoilt] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
-        let expiry = RootRequest { displace: displacement(&good, &[&spoilt]), ..blank(&grid, &good) };
+        let expiry = request_on(&grid, &good, displacement(&good, &[&spoilt]));
         let leaf = write_leaf(&grid, &grid.peers()[0], &acme).unwrap();
-        let retain = kind.map(|kind| Retention { facts: Facts::of(kind), ..Retention::of(leaf) });
-        let removal = RootRequest { delete: deletes.then(|| Deletion::of(&spoilt)), retain, ..blank(&grid, &spoilt) };
+        let replaces = deletes.then(|| Deletion::of(&spoilt));
+        let removal = match kind {
+            Some(kind) => {
+                request_on(&grid, &spoilt, Retention { facts: Facts::of(kind), replaces, ..Retention::of(leaf) })
+            }
+            None => request_on(&grid, &spoilt, Deletion::of(&spoilt)),
+        };
         overtake(&grid, &acme, expiry, removal);
         assert_eq!(left(&grid, &acme, Shelf::Versions), expected);
     }
@@ -151,8 +155,8 @@ fn r24_a_removal_of_the_oldest_of_over_a_thousand_successors_stops_a_deletion_to
     let (grid, acme) = grid_with_an_old_term();
     let [good, spoilt, newest] = ["db/1", "db/2", "db/3"].map(|key| put(&grid, &acme, key));
     let successors = [vec![&spoilt], vec![&newest; 1500]].concat();
-    let expiry = RootRequest { displace: displacement(&good, &successors), ..blank(&grid, &good) };
-    overtake(&grid, &acme, expiry, RootRequest { delete: Some(Deletion::of(&spoilt)), ..blank(&grid, &spoilt) });
+    let expiry = request_on(&grid, &good, displacement(&good, &successors));
+    overtake(&grid, &acme, expiry, request_on(&grid, &spoilt, Deletion::of(&spoilt)));
 }
 
 #[test]
@@ -164,8 +168,12 @@ fn r24_a_ticket_lapses_before_anybody_stops_waiting_for_its_leader() {
         let ticket =
             grid.ask(node, &TakeTicket { leader, of: (acme.domain, TicketUse::Displacement), map_version: None }).ok();
         grid.wait(Duration::from_millis(pause_ms));
-        let request = RootRequest { displace: displacement(&old, &[&new]), ..blank(&grid, &old) };
-        assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.clone().into(), request, ticket }).is_ok(), is_valid);
+        let request = request_on(&grid, &old, displacement(&old, &[&new]));
+        assert_eq!(
+            grid.ask(node, &WriteRoot { leader, by: acme.clone().into(), request: RootRequest { ticket, ..request } })
+                .is_ok(),
+            is_valid
+        );
     }
 }
 
@@ -189,8 +197,11 @@ fn r24_only_a_new_leader_voids_the_tickets_for_a_version_that_nothing_is_known_t
                 .unwrap(),
         );
         remove(&grid, &acme, "other", 1);
-        let request = RootRequest { displace: displacement(&old, &[]), ..blank(&grid, &old) };
-        assert_eq!(grid.ask(node, &WriteRoot { leader, by: acme.into(), request, ticket }).is_err(), is_new);
+        let request = request_on(&grid, &old, displacement(&old, &[]));
+        assert_eq!(
+            grid.ask(node, &WriteRoot { leader, by: acme.into(), request: RootRequest { ticket, ..request } }).is_err(),
+            is_new
+        );
     }
 }
 
@@ -198,8 +209,8 @@ fn r24_only_a_new_leader_voids_the_tickets_for_a_version_that_nothing_is_known_t
 fn r24_two_versions_do_not_each_go_in_favour_of_the_other() {
     let (grid, acme) = grid_with_an_old_term();
     let [a, b] = ["db/a", "db/b"].map(|key| put(&grid, &acme, key));
-    let [one, other] = [(&a, &b), (&b, &a)]
-        .map(|(doomed, kept)| RootRequest { displace: displacement(doomed, &[kept]), ..blank(&grid, doomed) });
+    let [one, other] =
+        [(&a, &b), (&b, &a)].map(|(doomed, kept)| request_on(&grid, doomed, displacement(doomed, &[kept])));
     let outcomes = grid.call_as(&grid.peers()[1], acme.clone(), async |gateway| {
         Ok(<[_; 2]>::from(tokio::join!(biased; gateway.commit(Vec::new(), one, &|| true), gateway.commit(Vec::new(), other, &|| true))))
     });
@@ -215,8 +226,8 @@ fn r24_a_deletion_within_one_key_first_stops_those_that_rely_on_its_version() {
     let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
     let successors = vec![(old.key.clone(), vec![old.name()])];
     assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors }), Ok(true));
-    let request = RootRequest { displace: displacement(&old, &[&new]), ..blank(&grid, &old) };
-    let write = WriteRoot { leader, by: acme.into(), request, ticket: None };
+    let request = request_on(&grid, &old, displacement(&old, &[&new]));
+    let write = WriteRoot { leader, by: acme.into(), request };
     assert_eq!([(); 2].map(|()| grid.ask(node, &write).is_ok()), [false, true]);
 }
 
@@ -224,8 +235,8 @@ fn r24_a_deletion_within_one_key_first_stops_those_that_rely_on_its_version() {
 fn r24_one_request_thins_many_keys_if_its_token_may_delete_them_all() {
     let (grid, acme) = grid_with_an_old_term();
     let [first, foreign, kept] = ["db/1", "web", "db/2"].map(|key| put(&grid, &acme, key));
-    let displace = Displacement::all_of(&[&first, &foreign], &[&kept]).pop().map(Box::new);
-    let thin = |by| change(&grid, by, "db/1", |it| it.displace = displace.clone());
+    let displace = Displacement::all_of(&[&first, &foreign], &[&kept]).remove(0);
+    let thin = |by| change(&grid, by, "db/1", displace.clone());
     let confined = Grant { prefix: "db/".into(), ..acme.clone() };
     assert!(matches!(thin(&confined), Err(Error::Denied(_))));
     assert_eq!(thin(&acme), Ok(None));
@@ -236,8 +247,8 @@ fn r24_one_request_thins_many_keys_if_its_token_may_delete_them_all() {
 fn the_audit_log_names_exactly_the_versions_that_were_displaced() {
     let (grid, acme) = grid_with_an_old_term();
     let all = ["db"; 5].map(|key| put(&grid, &acme, key));
-    let displace = Displacement::all_of(&[&all[0], &all[1], &all[3]], &[&all[4]]).pop().map(Box::new);
-    change(&grid, &acme, "db", |it| it.displace = displace).unwrap();
+    let displace = Displacement::all_of(&[&all[0], &all[1], &all[3]], &[&all[4]]).remove(0);
+    change(&grid, &acme, "db", displace).unwrap();
     let read = AdminCommand::ReadLog { after: Default::default() };
     let log = grid.call_as(&grid.peers()[0], Grant::founder(), async |gateway| gateway.execute(read).await);
     let Ok(AdminReply::AuditEvents(events)) = log else { panic!("{log:?}") };
@@ -254,7 +265,7 @@ fn r2_an_administrators_deletion_of_a_version_that_has_gone_falls_on_no_other_do
     let (founder, acme) = (Grant::founder(), tenant(&grid, "acme", Role::Write));
     let [_, theirs] = [&founder, &acme].map(|by| put(&grid, by, "db"));
     for _ in 0..2 {
-        change(&grid, &founder, "db", |request| request.delete = Some(Deletion::Through(theirs.version))).unwrap();
+        change(&grid, &founder, "db", Deletion::Through(theirs.version)).unwrap();
     }
     assert_eq!(left(&grid, &founder, Shelf::Versions), "db:1");
 }
@@ -267,10 +278,12 @@ fn r2_a_commit_that_was_refused_for_an_expired_receipt_gets_the_same_answer_with
     grid.collect();
     let (fresh, top) = (write(&grid, node, &founder, &leaf).unwrap(), block(&grid, &founder, 0, vec![stale]));
     let child = Child { address: top.address, ..fresh.child() };
-    let request = RootRequest {
-        retain: Some(Retention::of(Receipt::blank(child, grid.epoch()))),
-        ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap())
-    };
+    let request = RootRequest::new(
+        RequestId([1; 16]),
+        grid.epoch(),
+        "db".parse().unwrap(),
+        Retention::of(Receipt::blank(child, grid.epoch())),
+    );
     for receipt in [stale, fresh] {
         let (blocks, request) = (vec![NewBlock { children: vec![receipt], ..top.clone() }], request.clone());
         let answer = grid.call_as(node, founder.clone(), async |it| it.commit(blocks, request, &|| true).await);
@@ -283,15 +296,14 @@ fn r2_a_request_that_is_doomed_with_a_stale_receipt_is_not_applied_with_a_fresh_
     let (grid, founder) = (SimGrid::new(7, Shape::default()), Grant::founder());
     grid.collect();
     let fresh = write_leaf(&grid, &grid.peers()[0], &founder).unwrap();
-    let [mut refused, late] = [Receipt { epoch: Epoch(0), ..fresh }, fresh].map(|receipt| RootRequest {
-        retain: Some(Retention::of(receipt)),
-        ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap())
+    let [mut refused, late] = [Receipt { epoch: Epoch(0), ..fresh }, fresh].map(|receipt| {
+        RootRequest::new(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap(), Retention::of(receipt))
     });
     let why = Error::Denied("the domain is full".into());
     refused.doom(why.clone());
     for request in [refused, late] {
         let (supernode, by) = (grid.supernode(), founder.clone().into());
-        let write = WriteRoot { leader: supernode.leader().unwrap().1, by, request, ticket: None };
+        let write = WriteRoot { leader: supernode.leader().unwrap().1, by, request };
         assert_eq!(grid.ask(&grid.peers()[0], &write), Err(why.clone().into()));
     }
     assert_eq!(left(&grid, &founder, Shelf::Versions), "");

@@ -76,7 +76,7 @@ fn only_an_administrator_ends_a_job_and_a_late_command_undoes_nothing() {
     let (admin, acme) = (Grant::founder(), tenant(&grid, "acme", Role::Write));
     let [old, _] = ["old", "removed"].map(|key| put(&grid, &acme, key));
     for (by, key) in [(&acme, "old"), (&admin, "removed")] {
-        change(&grid, by, key, |it| it.delete = Some(Deletion::Only(Version(1)))).unwrap();
+        change(&grid, by, key, Deletion::Only(Version(1))).unwrap();
     }
     assert_eq!(jobs(&grid, &admin), "acme old Done");
     let dismissal =
@@ -129,8 +129,7 @@ fn a_flood_of_refused_deletions_is_logged_up_to_a_limit() {
     let grid = SimGrid::new(7, Shape::default());
     let acme = tenant(&grid, "acme", Role::Append);
     for number in 0..300 {
-        let refusal =
-            change(&grid, &acme, &format!("k{}", number / 2), |it| it.delete = Some(Deletion::Only(Version(1))));
+        let refusal = change(&grid, &acme, &format!("k{}", number / 2), Deletion::Only(Version(1)));
         assert!(matches!(refusal, Err(Error::Denied(_))));
     }
     let refused = |number| Act::Refused { key: format!("k{number}").parse().unwrap(), domain: acme.domain };

@@ -158,7 +158,7 @@ fn the_grid_is_healthy_once_the_broken_backups_are_deleted() {
     grid.wait(MINUTE);
     let neighbour = gridvault_api::Grant { domain: theirs[0].domain, ..gridvault_api::Grant::founder() };
     for root in theirs {
-        change(grid, &neighbour, root.key.as_str(), |it| it.delete = Some(gridvault_api::Deletion::of(root))).unwrap();
+        change(grid, &neighbour, root.key.as_str(), gridvault_api::Deletion::of(root)).unwrap();
     }
     grid.carry_out(AdminCommand::Collect { audit: true });
     assert_eq!(grid.settle().margin.nodes, 4);

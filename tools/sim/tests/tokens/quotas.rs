@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, KeptPolicy, NewBlock, NewToken, Pace,
-    RequestId, Retention, Role, Root, RootRequest,
+    Action, AdminCommand, AdminReply, Deletion, DomainChange, DomainUsage, Error, Grant, KeptPolicy, NewBlock,
+    NewToken, Pace, RequestId, Retention, Role, Root, RootRequest,
 };
 use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
@@ -40,13 +40,8 @@ pub fn write_leaf(grid: &SimGrid, node: &str, by: &Grant) -> Result<Receipt, Err
     write(grid, node, by, &block(grid, by, LEAF_BYTES, Vec::new()))
 }
 
-pub fn change(
-    grid: &SimGrid,
-    by: &Grant,
-    key: &str,
-    fill: impl FnOnce(&mut RootRequest),
-) -> Result<Option<Root>, Error> {
-    change_at(grid, &grid.peers()[0], by, key, fill)
+pub fn change(grid: &SimGrid, by: &Grant, key: &str, action: impl Into<Action>) -> Result<Option<Root>, Error> {
+    change_at(grid, &grid.peers()[0], by, key, action)
 }
 
 pub fn change_at(
@@ -54,17 +49,16 @@ pub fn change_at(
     node: &str,
     by: &Grant,
     key: &str,
-    fill: impl FnOnce(&mut RootRequest),
+    action: impl Into<Action>,
 ) -> Result<Option<Root>, Error> {
     let id = RequestId(grid.data(16)[..].try_into().unwrap());
-    let mut request = RootRequest::blank(id, grid.epoch(), key.parse().unwrap());
-    fill(&mut request);
+    let request = RootRequest::new(id, grid.epoch(), key.parse().unwrap(), action);
     grid.call_as(node, by.clone(), async |gateway| gateway.commit(Vec::new(), request, &|| true).await)
 }
 
 pub fn put(grid: &SimGrid, by: &Grant, key: &str) -> Root {
     let retention = Retention::of(write_leaf(grid, &grid.peers()[0], by).unwrap());
-    change(grid, by, key, |request| request.retain = Some(retention)).unwrap().unwrap()
+    change(grid, by, key, retention).unwrap().unwrap()
 }
 
 fn usage(grid: &SimGrid, by: &Grant) -> DomainUsage {
@@ -144,7 +138,7 @@ fn usage_is_what_the_disks_hold_after_splits_failovers_and_restarts() {
     assert_agrees([(5, 40), (5, 40)]);
 
     let last = put(&grid, &tenants[0], "key 0").version;
-    change(&grid, &tenants[0], "key 0", |request| request.delete = Some(Deletion::Through(last))).unwrap();
+    change(&grid, &tenants[0], "key 0", Deletion::Through(last)).unwrap();
     for victims in [grid.peers()[..1].to_vec(), [grid.nodes(), grid.coordinators()].concat()] {
         grid.strike(&victims, ProcessFault::Kill);
         grid.revive(&victims);
@@ -194,10 +188,10 @@ fn a_full_quota_stops_new_blocks_everywhere_and_nothing_else() {
     grid.settle();
     assert!(grid.nodes().iter().all(|node| is_over_quota(write_leaf(&grid, node, &acme))));
 
-    let retain = Some(Retention::of(write(&grid, node, &acme, &first).unwrap()));
-    let root = change(&grid, &acme, "etc", |request| request.retain = retain).unwrap().unwrap();
+    let retain = Retention::of(write(&grid, node, &acme, &first).unwrap());
+    let root = change(&grid, &acme, "etc", retain).unwrap().unwrap();
     grid.call_as(node, acme.clone(), async |gateway| gateway.read(vec![root.address], &|_| Ok(())).await).unwrap();
-    change(&grid, &acme, "etc", |request| request.delete = Some(Deletion::Only(root.version))).unwrap();
+    change(&grid, &acme, "etc", Deletion::Only(root.version)).unwrap();
     grid.carry_out(AdminCommand::Collect { audit: true });
     assert!(grid.nodes().iter().all(|node| write_leaf(&grid, node, &acme).is_ok()));
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, Completeness, DomainChange, Facts, Grant, KeptPolicy, Kind, ListRequest, Lock, Retention, Role,
-    Shelf, Until, expiry::Policy,
+    AdminCommand, Completeness, DomainChange, Facts, Grant, KeptPolicy, Kind, ListRequest, Retention, Role, Shelf,
+    Until, expiry::Policy,
 };
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
@@ -23,7 +23,7 @@ pub fn last(last: usize) -> Policy {
 
 pub fn put_as(grid: &SimGrid, by: &Grant, key: &str, facts: Facts) {
     let retention = Retention { facts, ..Retention::of(write_leaf(grid, &grid.peers()[0], by).unwrap()) };
-    change(grid, by, key, |request| request.retain = Some(retention)).unwrap();
+    change(grid, by, key, retention).unwrap();
 }
 
 /// What is left after the next collection.
@@ -54,8 +54,8 @@ fn each_version_goes_by_the_policy_of_its_own_domain_and_longest_prefix() {
         let completeness = if night == 1 { Completeness::Complete } else { Completeness::Incomplete };
         put_as(&grid, &acme, "failing", Facts { completeness, ..Facts::default() });
     }
-    let lock = Some(Lock { version: Some(gridvault_api::Version(2)), until: Until::After(DAY) });
-    change(&grid, &acme, "locked", |request| request.lock = lock).unwrap();
+    let lock = gridvault_api::Action::Lock { version: gridvault_api::Version(2), until: Until::After(DAY) };
+    change(&grid, &acme, "locked", lock).unwrap();
     for (prefix, count, together) in [("db/archive", 0, false), ("db", 2, false), ("dated", 1, true), ("", 1, false)] {
         keep(&grid, &acme, prefix, last(count), together);
     }

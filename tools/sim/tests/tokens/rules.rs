@@ -73,15 +73,15 @@ fn a_gateway_that_has_not_heard_of_a_quota_or_a_policy_cannot_go_by_the_old_one(
     keep_uninformed(&grid, node);
     order(&grid, &Grant::founder(), setting(&acme, DomainChange::QuotaBytes(Some(0)))).unwrap();
     assert!(write_leaf(&grid, node, &acme).is_err());
-    let displace = Displacement::all_of(&[&old], &[&new]).pop().map(Into::into);
-    assert!(change_at(&grid, node, &acme, "db/1", |it| it.displace = displace).is_err());
+    let displace = Displacement::all_of(&[&old], &[&new]).remove(0);
+    assert!(change_at(&grid, node, &acme, "db/1", displace).is_err());
 }
 
 /// Empties the tenant's domain but for a block, and returns an administrator's request to make a version of that.
 fn late_request(grid: &SimGrid, tenant: &Grant) -> (Grant, RootRequest) {
-    let retain = Some(Retention::of(write_leaf(grid, &grid.peers()[0], tenant).unwrap()));
+    let retain = Retention::of(write_leaf(grid, &grid.peers()[0], tenant).unwrap());
     grid.execute(revocation(tenant));
-    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap()) };
+    let request = RootRequest::new(RequestId([1; 16]), grid.epoch(), "db".parse().unwrap(), retain);
     (Grant::founder().within(tenant.domain).unwrap(), request)
 }
 
@@ -130,7 +130,7 @@ fn a_domain_is_not_removed_while_a_version_of_it_is_on_its_way_to_the_disks() {
 fn a_setting_waits_for_every_node_in_reach_and_leaders_enforce_it() {
     let grid = SimGrid::new(7, Shape::default());
     let (acme, uninformed) = (tenant(&grid, "acme", Role::Append), spares(&grid)[0].clone());
-    let retain = Some(Retention::of(write_leaf(&grid, &uninformed, &acme).unwrap()));
+    let retain = Retention::of(write_leaf(&grid, &uninformed, &acme).unwrap());
     let changes = vec![DomainChange::RequiresSecret(true)];
     let setting = AdminCommand::SetDomain { domain: acme.name.clone(), number: None, changes }.setting().unwrap();
     let send = |ticket| {
@@ -144,7 +144,7 @@ fn a_setting_waits_for_every_node_in_reach_and_leaders_enforce_it() {
     let held_from = uninformed.clone();
     grid.hold_maps(move |to, _| to == held_from);
     assert!(demand_a_secret().is_err_and(|error| error.is_retryable()));
-    assert_eq!(change_at(&grid, &uninformed, &acme, "db", |it| it.retain = retain), Err(Error::needs_secret()));
+    assert_eq!(change_at(&grid, &uninformed, &acme, "db", retain), Err(Error::needs_secret()));
     grid.let_go();
     assert_eq!(demand_a_secret(), Ok(()));
 }
@@ -157,14 +157,14 @@ fn no_rule_keeps_s3_from_hiding_a_key_or_changing_a_bucket() {
         let leaf = write_leaf(&grid, node, &acme).unwrap();
         set(&grid, &acme, rule.clone());
         let empty = write(&grid, node, &acme, &block(&grid, &acme, 0, Vec::new())).unwrap();
-        let marker = |receipt| Some(Retention { facts: Facts::of(Kind::DeleteMarker), ..Retention::of(receipt) });
-        change(&grid, &acme, "dumps/db", |it| it.retain = marker(empty)).unwrap();
+        let marker = |receipt| Retention { facts: Facts::of(Kind::DeleteMarker), ..Retention::of(receipt) };
+        change(&grid, &acme, "dumps/db", marker(empty)).unwrap();
         let endpoint = Grant { prefix: RESERVED_KEYS.into(), ..acme.clone() };
-        let replacement = (Some(Retention::of(empty)), Some(Deletion::Through(Version(1))));
-        change(&grid, &endpoint, &format!("{BUCKET_KEYS}dumps"), |it| (it.retain, it.delete) = replacement).unwrap();
+        let replacement = Retention { replaces: Some(Deletion::Through(Version(1))), ..Retention::of(empty) };
+        change(&grid, &endpoint, &format!("{BUCKET_KEYS}dumps"), replacement).unwrap();
         if rule == DomainChange::RequiresSecret(true) {
-            for retain in [marker(leaf), Some(Retention::of(empty))] {
-                assert!(change(&grid, &acme, "dumps/db", |it| it.retain = retain).is_err());
+            for retain in [marker(leaf), Retention::of(empty)] {
+                assert!(change(&grid, &acme, "dumps/db", retain).is_err());
             }
         }
     }
@@ -176,9 +176,9 @@ fn beyond_the_limit_on_roots_only_a_marker_that_hides_something_passes() {
     let (acme, node) = (tenant(&grid, "acme", Role::Write), &grid.peers()[0]);
     let empty = write(&grid, node, &acme, &block(&grid, &acme, 0, Vec::new())).unwrap();
     let wordy = Retention { metadata: vec![7; 8000].into(), ..Retention::of(empty) };
-    (0..140).for_each(|_| drop(change(&grid, &acme, "dumps/db", |it| it.retain = Some(wordy.clone())).unwrap()));
+    (0..140).for_each(|_| drop(change(&grid, &acme, "dumps/db", wordy.clone()).unwrap()));
     set(&grid, &acme, DomainChange::QuotaBytes(Some(1)));
     let marker = Retention { facts: Facts::of(Kind::DeleteMarker), ..Retention::of(empty) };
-    let hides = |key| change(&grid, &acme, key, |it| it.retain = Some(marker.clone())).is_ok();
+    let hides = |key| change(&grid, &acme, key, marker.clone()).is_ok();
     assert_eq!(["dumps/absent", "dumps/db", "dumps/db"].map(hides), [false, true, false]);
 }

@@ -157,9 +157,9 @@ fn is_of_an_object(request: &RootRequest) -> bool {
 #[test]
 fn a_bucket_that_gets_a_version_while_it_is_being_deleted_stays_as_it_was() {
     let grid = Grid::up("");
-    let marks: fn(&RootRequest) -> bool = |request| request.retain.is_some();
+    let marks: fn(&RootRequest) -> bool = |request| request.retention().is_some();
     let deletes: fn(&RootRequest) -> bool =
-        |request| request.retain.as_ref().is_none_or(|record| record.metadata.starts_with(b"gvd"));
+        |request| request.retention().is_none_or(|record| record.metadata.starts_with(b"gvd"));
     for (bucket, step) in [("deletes", deletes), ("marks", marks)] {
         let shell = Shell::new(&grid).with("B", bucket);
         shell
@@ -210,14 +210,21 @@ fn no_key_brings_a_deleted_bucket_back_and_one_that_is_made_anew_inherits_nothin
                 let model = gateway.look_up("model/a".parse().unwrap(), None).await.unwrap();
                 let receipt =
                     gateway.query(vec![model.address], QueryIntent::Find).await.unwrap()[0].receipt().copied().unwrap();
-                let blank =
-                    RootRequest::blank(api::RequestId([1; 16]), receipt.epoch, "forged/planted".parse().unwrap());
-                let retain = Some(api::Retention {
-                    facts: model.facts,
-                    metadata: model.metadata,
-                    ..api::Retention::of(receipt)
-                });
-                gateway.commit(Vec::new(), RootRequest { retain, ..blank }, &|| true).await.unwrap();
+                let retain =
+                    api::Retention { facts: model.facts, metadata: model.metadata, ..api::Retention::of(receipt) };
+                gateway
+                    .commit(
+                        Vec::new(),
+                        RootRequest::new(
+                            api::RequestId([1; 16]),
+                            receipt.epoch,
+                            "forged/planted".parse().unwrap(),
+                            retain,
+                        ),
+                        &|| true,
+                    )
+                    .await
+                    .unwrap();
             }),
             _ => {}
         }
@@ -324,7 +331,7 @@ fn a_completion_that_outlasts_its_bucket_and_its_record_is_not_acknowledged() {
     let grid = Grid::up("");
     let shell = Shell::new(&grid).with("B", "gone");
     shell.run(&format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {BEGIN_UPLOAD}"));
-    let deletes = |request: &RootRequest| request.retain.as_ref().is_some_and(|it| it.metadata.starts_with(b"gvd"));
+    let deletes = |request: &RootRequest| request.retention().is_some_and(|it| it.metadata.starts_with(b"gvd"));
     let thwarts = |request: &RootRequest| request.key.is_reserved() && !request.key.as_str().contains("/uploads/");
     stall(&shell, DELETE_BUCKET, deletes, |finish_deletion| {
         let answer = stall(&shell, COMPLETE, thwarts, |_| assert_eq!(finish_deletion(), ""));
@@ -350,7 +357,7 @@ fn an_upload_whose_completion_the_grid_has_forgotten_is_not_completed_again() {
     ] {
         let shell = Shell::new(&grid).with("B", bucket);
         shell.run(&format!("aws s3 mb s3://$B; {BEGIN_UPLOAD}"));
-        let clears_away = |request: &RootRequest| request.key.is_reserved() && request.retain.is_none();
+        let clears_away = |request: &RootRequest| request.key.is_reserved() && request.retention().is_none();
         let late = format!("{PUT_NEWER}; {forget}; {ending} 2>answer || true");
         overtake(&shell, &as_writer, clears_away, &late);
         assert_eq!(shell.run("gridvault get $B/a; grep -c NoSuchUpload answer || true"), "newer1\n", "{bucket}");
@@ -393,7 +400,7 @@ fn a_request_that_was_about_to_free_a_version_frees_none_once_versioning_is_enab
     let grid = Grid::up("");
     let delete = "aws s3api delete-object --bucket $B --key a";
     let suspend = KEEP_VERSIONS.replace("Enabled", "Suspended");
-    let frees: fn(&RootRequest) -> bool = |request| is_of_an_object(request) && request.delete.is_some();
+    let frees: fn(&RootRequest) -> bool = |request| is_of_an_object(request) && request.deletion().is_some();
     for (set_up, name) in [(":", "plain"), (&suspend, "suspended")] {
         for (call, verb) in [(delete, "delete"), (PUT, "put"), (TOUCH, "copy")] {
             let bucket = format!("{name}-{verb}");
@@ -415,7 +422,7 @@ fn a_put_leaves_what_it_has_yet_to_free_once_versioning_is_enabled() {
     shell.run(&format!(
         "aws s3 mb s3://$B; echo backup | gridvault put $B/a; export $(gridvault s3 env --config appender.toml | grep KEY); {PUT}"
     ));
-    overtake(&shell, PUT, |request| is_of_an_object(request) && request.retain.is_none(), KEEP_VERSIONS);
+    overtake(&shell, PUT, |request| is_of_an_object(request) && request.retention().is_none(), KEEP_VERSIONS);
     assert_eq!(grid.versions("leftovers/a"), [1, 2, 3]);
 }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use gridvault_api::{Error, Grant, Key, ListRequest, Listing, Lock, Pace, Root, Until};
+use gridvault_api::{Error, Grant, Key, ListRequest, Listing, Pace, Root, Until};
 use gridvault_protocol::{
-    manifest::{Record, RootContext, Stamp},
-    state::{Hint, Hints, Outcome},
+    manifest::Record,
+    state::{Hint, Hints, Outcome, Stamp},
 };
 use gridvault_wire::{
     Fault,
@@ -24,10 +24,7 @@ const LARGE_BYTES: u64 = 8 << 20;
 
 impl Leader {
     /// Writes, amends or deletes a root. A retry gets the same answer as the first attempt (R2).
-    pub async fn write_root(
-        &self,
-        WriteRoot { mut request, mut by, ticket, .. }: WriteRoot,
-    ) -> Result<Option<Root>, Fault> {
+    pub async fn write_root(&self, WriteRoot { mut request, mut by, .. }: WriteRoot) -> Result<Option<Root>, Fault> {
         // A root that waits for its term to open has the clocks read meanwhile, or it would miss the first batch.
         let (map, state) = tokio::select! {
             biased;
@@ -43,7 +40,6 @@ impl Leader {
         if let Some(domain) = state.roots.other_domain_named(&by, &request) {
             by = Grant::clone(&by).within(domain)?.into();
         }
-        request.ticket = ticket;
         self.sequencer.tickets.check(&mut request, by.domain, None)?;
         // The gateway's map may be older. R2: an earlier attempt may have come before the rule, and then keeps its answer.
         if map.domains.of(by.domain).refuses_as_plain(&request) {
@@ -52,24 +48,28 @@ impl Leader {
         let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
         let locked_at = |time_ms| state.roots.first_locked(&by, &request, time_ms);
         let demanded = map.domains.of(by.domain).lock_of(&request);
-        let sets_a_lock = demanded.is_some() || request.lock.is_some() || request.held_until_ms > 0;
+        let sets_a_lock = demanded.is_some()
+            || request.lock().is_some()
+            || request.retention().is_some_and(|it| it.held_until_ms > 0);
         let times = if sets_a_lock || locked_at(0).is_some() { Some(self.clock.lock_times().await?) } else { None };
         let obstacle = times.and_then(|times| locked_at(times.earliest_ms()));
         let excuse = times.zip(obstacle).and_then(|(times, locked)| excuse_for(locked, times));
         let agreed_ms =
             times.map(|it| if sets_a_lock && obstacle.is_none() { it.latest_ms() } else { it.earliest_ms() });
         if let Some((length, now_ms)) = demanded.zip(agreed_ms)
-            && request.lock.is_none_or(|lock| lock.until.end_ms(now_ms) <= Until::After(length).end_ms(now_ms))
+            && let Some(retention) = request.retention_mut()
+            && retention.lock.is_none_or(|until| until.end_ms(now_ms) <= Until::After(length).end_ms(now_ms))
         {
             // An administrator has chosen this lock, so the token's limit does not apply to it.
-            request.lock = Some(Lock { version: None, until: Until::After(length) });
+            retention.lock = Some(Until::After(length));
             Arc::make_mut(&mut by).longest_lock.iter_mut().for_each(|longest| *longest = length.max(*longest));
         }
-        let salt = request.retain.as_ref().and_then(|retention| retention.salt).unwrap_or(map.salt_of(by.domain));
+        let salt = request.retention().and_then(|retention| retention.salt).unwrap_or(map.salt_of(by.domain));
         let (time_ms, arrived_ms) = self.clock.dates().await?;
-        let stamp = Stamp { salt, time_ms, by, agreed_ms };
-        let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
-        let may_lapse = ticket.is_some() && request.displace.is_some();
+        let joint_job = map.domains.of(by.domain).joint_job_name(&request.key.job_name());
+        let stamp = Stamp { by, salt, time_ms, arrived_ms, agreed_ms, grid: map.grid.0, joint_job };
+        let bytes = request.retention().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
+        let may_lapse = request.ticket.is_some() && request.displacement().is_some();
         let pace = if bytes >= LARGE_BYTES && !may_lapse { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
         {
@@ -77,11 +77,8 @@ impl Leader {
                 if state.roots.must_spread_copies_for(&request) {
                     self.sequencer.record(Record::SpreadCopies(request.key.clone())).await?;
                 }
-                let joint_job = map.domains.of(stamp.by.domain).joint_job_name(&request.key.job_name());
-                let context = RootContext { grid: map.grid.0, joint_job }.into();
-                self.sequencer
-                    .record_at(pace, Record::Root { request: Box::new(request), stamp, arrived_ms, context })
-                    .await?
+                let (token, item) = (stamp.by.serial, Item::Root { request: request.into(), stamp });
+                self.sequencer.propose(vec![item], Some(token), pace).await?.pop().ok_or(Fault::Fenced)?
             }
             // This answer needs no batch, so as for a lookup a quorum must confirm that the term has not ended (R7).
             Err(outcome) => self.chain.peers.confirm().await.map(|()| *outcome)?,

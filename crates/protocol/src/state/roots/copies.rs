@@ -10,21 +10,11 @@ const MAX_KEPT_NUMBER: Version = Version(1 << 52);
 /// allows for clocks that differ, and bounds the harm of a false number.
 const NUMBER_COUNTS_FOR_MS: u64 = 10 * 60 * 1000;
 
-/// A log must be replayed by the rules under which it was written. Above all, the outcomes of later requests depend on
-/// where a copy is placed.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Rules {
-    Current,
-    OfFormatEleven,
-    OfFormatTen,
-}
-
 /// Turns a new root into the copy of `origin`. `others` are the versions of its key in its domain.
 pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
     new: Root,
     origin: &Origin,
     neighbours: Neighbours,
-    rules: Rules,
     others: impl Fn() -> I,
 ) -> Root {
     let now_ms = new.time_ms;
@@ -42,7 +32,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
         Some(theirs) if theirs.grid == origin.grid => {
             // A grid that has been rolled back gives lower numbers to newer versions, so the dates must agree.
             theirs.version > origin.version
-                && (copy.time_ms <= other.time_ms || rules == Rules::OfFormatTen)
+                && copy.time_ms <= other.time_ms
                 && placed_ms(&copy) <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS)
         }
         _ => !other.is_marker_of_a_rule() && (placed_ms(other), other.id) > (placed_ms(&copy), copy.id),
@@ -50,8 +40,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
     // An original's arrival is as wrong as its date. That shows if an older version follows one from the future.
     let last_older =
         others().filter(|other| !seems_newer(other) && !other.is_marker_of_a_rule()).map(Root::order).max();
-    let is_misdated =
-        |other: &Root| rules != Rules::OfFormatTen && placed_ms(other) > now_ms && Some(other.order()) < last_older;
+    let is_misdated = |other: &Root| placed_ms(other) > now_ms && Some(other.order()) < last_older;
     let [older, newer] = [neighbours.older, neighbours.newer].map(|number| others().find(|it| it.version == number));
     let is_newer = |other: &&Root| {
         newer.is_some_and(|newer| other.order() >= newer.order())
@@ -68,7 +57,7 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
 impl Roots {
     /// Whether the request is for a copy, and some of its key's share a rank, as they do after wrong clocks.
     pub fn must_spread_copies_for(&self, request: &RootRequest) -> bool {
-        request.retain.as_ref().is_some_and(|it| it.facts.origin.is_some()) && !self.spread(&request.key).is_empty()
+        request.retention().is_some_and(|it| it.facts.origin.is_some()) && !self.spread(&request.key).is_empty()
     }
 
     pub(in crate::state) fn spread_copies(&mut self, key: &Key) {
@@ -112,7 +101,7 @@ mod tests {
         let origin = Origin { grid: 1, id: Default::default(), version: Version(1), began_ms: 30, time_ms: 30 };
         let neighbours = Neighbours { older: Version(older), newer: Version(newer) };
         let others = Vec::from_iter((1..).zip(dates).map(root));
-        as_copy(root((9, &50)), &origin, neighbours, Rules::Current, || others.iter()).behind.map(|it| it.version.0)
+        as_copy(root((9, &50)), &origin, neighbours, || others.iter()).behind.map(|it| it.version.0)
     }
 
     #[test]

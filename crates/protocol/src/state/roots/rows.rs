@@ -7,11 +7,11 @@ use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Roots, Tombstone, tombstones::Writer};
+use crate::migrate::{Root10, Root11, UntypedRoot};
 use crate::state::{
     Hint,
     requests::{Answered, Name},
 };
-use crate::stored::{eleven::Root11, ten::Root10, untyped::UntypedRoot};
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,23 @@ enum Row {
     Live(Root),
     Answer(Name, Answered),
     Unfinished(Root),
+}
+
+impl RootRow {
+    pub(crate) fn has_an_old_format(&self) -> bool {
+        use Row::*;
+        matches!(
+            self.0,
+            UntypedLive(_)
+                | UntypedAnswer(..)
+                | Live10(_)
+                | Answer10(..)
+                | Unfinished10(_)
+                | Live11(_)
+                | Answer11(..)
+                | Unfinished11(_)
+        )
+    }
 }
 
 impl Roots {

@@ -1,9 +1,12 @@
 //! Displacements, tombstones, and what sets a copy apart.
 
-use gridvault_api::{Displacement, Origin, VersionId};
+use gridvault_api::{Amendment, Displacement, Kind, Origin, RequestId, Role, VersionId};
 
 use super::*;
-use crate::state::tests::{Chain, send};
+use crate::state::{
+    Outcome,
+    tests::{Chain, send},
+};
 
 /// A chain, and the id of its last request.
 struct Ledger(Chain, u32);
@@ -28,22 +31,22 @@ impl Ledger {
     }
 
     fn displace(&mut self, doomed: &[&Root], successors: &[&Root]) -> Result<()> {
-        let displace = Displacement::all_of(doomed, successors).pop().map(Box::new);
-        self.send(Role::Write, |request| (request.retain, request.displace) = (None, displace)).map(drop)
+        let displace = Displacement::all_of(doomed, successors).remove(0);
+        self.send(Role::Write, |request| request.action = displace.into()).map(drop)
     }
 
     fn copy(&mut self, id: VersionId, held_until_ms: u64) -> Root {
         let origin = Origin { grid: 7, id, version: Version(1), began_ms: 4000, time_ms: 5000 };
         let edit = |request: &mut RootRequest| {
-            request.retain.as_mut().unwrap().facts.origin = Some(origin.into());
-            request.held_until_ms = held_until_ms;
+            request.retention_mut().unwrap().facts.origin = Some(origin.into());
+            request.retention_mut().unwrap().held_until_ms = held_until_ms;
         };
         self.send(Role::Copy, edit).unwrap().unwrap()
     }
 
     fn hold(&mut self, root: &Root, until_ms: u64, is_copied: bool) -> Result<Root> {
-        let amend = Some(Amendment { is_copied, ..Amendment::hold(root, until_ms) });
-        self.send(Role::Admin, |request| (request.retain, request.amend) = (None, amend)).map(Option::unwrap)
+        let amend = Amendment { is_copied, ..Amendment::hold(root, until_ms) };
+        self.send(Role::Admin, |request| request.action = amend.into()).map(Option::unwrap)
     }
 
     fn ids_on(&self, shelf: Shelf) -> Vec<VersionId> {
@@ -76,6 +79,52 @@ fn r24_a_number_that_was_given_out_again_names_no_version() {
     assert_eq!(ledger.displace(&[&first], &[&before_a_rollback(&second)]), Err(Error::Conflict));
     ledger.displace(&[&before_a_rollback(&first)], &[&second]).unwrap();
     assert_eq!(ledger.ids_on(Shelf::Versions), [first.id, second.id]);
+}
+
+#[test]
+fn r24_no_displacement_takes_a_delete_marker_off_an_older_version() {
+    let (mut ledger, [hidden]) = Ledger::with_versions();
+    let mut write =
+        |kind| ledger.send(Role::Write, |it| it.retention_mut().unwrap().facts.kind = kind).unwrap().unwrap();
+    let [marker, newer, last_marker] = [Kind::DeleteMarker, Kind::Object, Kind::DeleteMarker].map(&mut write);
+    for doomed in [&[&last_marker][..], &[&marker, &newer, &last_marker], &[&hidden, &last_marker]] {
+        assert!(matches!(ledger.displace(doomed, &[]), Err(Error::Denied(_))));
+    }
+    assert_eq!(ledger.ids_on(Shelf::Versions).len(), 4);
+    ledger.displace(&[&newer, &last_marker], &[]).unwrap();
+    assert!(matches!(ledger.displace(&[&marker], &[&hidden]), Err(Error::Denied(_))));
+    ledger.displace(&[&hidden, &marker], &[]).unwrap();
+}
+
+#[test]
+fn r24_a_mirror_uncovers_only_the_version_that_it_names() {
+    let (mut ledger, [older, hidden]) = Ledger::with_versions();
+    let marker =
+        ledger.send(Role::Write, |it| it.retention_mut().unwrap().facts.kind = Kind::DeleteMarker).unwrap().unwrap();
+    let outcomes = [&[][..], &[&older], &[&hidden]].map(|successors| {
+        let undo = Displacement { is_copied: true, ..Displacement::all_of(&[&marker], successors).remove(0) };
+        ledger.send(Role::Write, |request| request.action = undo.into()).is_ok()
+    });
+    assert_eq!(outcomes, [false, false, true]);
+}
+
+#[test]
+fn r19_a_decision_stays_small_however_many_versions_it_deletes() {
+    let (mut ledger, []) = Ledger::with_versions();
+    let all = Vec::from_iter((0..3000).map(|_| ledger.send(Role::Admin, |_| {}).unwrap().unwrap()));
+    ledger.displace(&Vec::from_iter(all.iter().step_by(3)), &[]).unwrap();
+    assert_eq!(ledger.0.state.roots.live().count(), 2000);
+    ledger.send(Role::Write, |request| request.action = Deletion::Through(all[2998].version).into()).unwrap();
+    assert_eq!(ledger.ids_on(Shelf::Versions), [all[2999].id]);
+    assert!(crate::frame::body_bytes(ledger.0.log.last().unwrap()) < 200);
+}
+
+#[test]
+fn a_run_whose_ends_are_swapped_deletes_nothing() {
+    let (mut ledger, [first, _, last]) = Ledger::with_versions();
+    let runs = vec![DeletedRun { first: last.version, last: first.version, burial: None }];
+    ledger.0.state.roots.take_effect(&first.key, &Effect::Delete { domain: first.domain, time_ms: 0, runs });
+    assert_eq!(ledger.ids_on(Shelf::Versions).len(), 3);
 }
 
 #[test]
@@ -118,7 +167,13 @@ fn r23_a_revocation_disowns_the_tombstones_of_its_probation_also_after_a_checkpo
     {
         let (version, token, arrived_ms) = (Version(number), Serial(token), arrived * DAY_MS);
         let root = Root { version, token, arrived_ms, by_append: true, ..Root::blank("db".parse().unwrap()) };
-        roots.bury(&root, deleted * DAY_MS, false);
+        roots.take_effect(&root.key, &Effect::Put(root.clone().into()));
+        let request =
+            RootRequest::new(RequestId([number as u8; 16]), Epoch::FIRST, root.key.clone(), Deletion::of(&root));
+        roots = roots
+            .decide(&request, &Stamp { time_ms: deleted * DAY_MS, ..Stamp::default() }, Epoch::FIRST, false)
+            .unwrap()
+            .1;
     }
     for row in roots.take_rows() {
         roots.restore(postcard::from_bytes(&postcard::to_stdvec(&row).unwrap()).unwrap());
@@ -135,7 +190,8 @@ fn r23_the_tombstones_of_originals_are_bounded_and_push_out_none_of_a_copy() {
     let copy = ledger.copy(VersionId([1; 16]), 0);
     ledger.displace(&[&copy], &[]).unwrap();
     let (roots, long) = (&mut ledger.0.state.roots, Root::blank("k".repeat(2000).parse().unwrap()));
-    (1..=10_000).for_each(|number| roots.bury(&Root { version: Version(number), ..long.clone() }, number, false));
+    let burial = Burial { as_original: true, notes_writer: false };
+    (1..=10_000).for_each(|number| roots.bury(&Root { version: Version(number), ..long.clone() }, number, burial));
     roots.advance(Epoch::FIRST.next());
     let kept = Vec::from_iter(roots.deleted_originals.values().map(|it| it.deleted_ms));
     assert!((8000..9000).contains(&kept.len()) && kept.ends_with(&[10_000]));
@@ -151,52 +207,6 @@ fn r23_a_copied_amendment_lifts_only_a_hold_that_was_copied() {
     assert!(ledger.hold(&copy, 10, true).unwrap().has_own_hold);
     assert_eq!(ledger.hold(&copy, 0, true), Err(Error::Conflict));
     assert!(!ledger.hold(&copy, 0, false).unwrap().has_own_hold);
-}
-
-/// Replays a record of format 10 that writes a version at this time. `origin` has a copy's first number and date.
-fn replay_of_ten(chain: &mut Chain, time_ms: u64, origin: Option<(u64, u64)>) -> Root {
-    let RootRequest { id, epoch, key, retain, .. } = chain.retention("ledger", time_ms as u32);
-    let origin = origin.map(|(number, time_ms)| Origin {
-        grid: 7,
-        id: VersionId(id.0),
-        version: Version(number),
-        began_ms: 0,
-        time_ms,
-    });
-    // Each zero is a field that is absent or empty, or a first variant.
-    let fields = (id, epoch, key, Some((retain.unwrap().receipt, [0u8; 6], origin, [0u8; 5])), [0u8; 5]);
-    replay_fields(chain, fields, time_ms)
-}
-
-fn replay_fields(chain: &mut Chain, fields: impl Serialize, time_ms: u64) -> Root {
-    let request = postcard::from_bytes(&postcard::to_allocvec(&fields).unwrap()).unwrap();
-    let stamp = Stamp { by: Grant::founder().into(), salt: Default::default(), time_ms, agreed_ms: Some(time_ms) };
-    match chain.append([crate::manifest::Record::Root10 { request, stamp, arrived_ms: time_ms }]).remove(0) {
-        Outcome::Rooted(Some(root)) => root,
-        other => panic!("{other:?}"),
-    }
-}
-
-#[test]
-fn r3_a_log_of_format_ten_gives_its_copies_the_places_that_they_had() {
-    let after_wrong_clocks = [(999, None), (20, None), (50, Some((1, 30)))];
-    let after_a_rollback = [(20, Some((2, 10))), (50, Some((1, 30)))];
-    for (log, behind) in [(&after_wrong_clocks[..], 1), (&after_a_rollback, 2)] {
-        let mut chain = Chain::new();
-        let mut roots =
-            Vec::from_iter(log.iter().map(|(time_ms, origin)| replay_of_ten(&mut chain, *time_ms, *origin)));
-        assert_eq!(roots.pop().unwrap().behind.map(|it| it.version), Some(Version(behind)));
-    }
-}
-
-#[test]
-fn r3_a_log_of_format_ten_says_no_more_of_a_lock_than_its_checkpoint_does() {
-    let mut chain = Chain::new();
-    let Root { key, version, .. } = replay_of_ten(&mut chain, 1, Some((1, 1)));
-    let lock = gridvault_api::Lock { version: Some(version), until: Until::At { time_ms: 9 } };
-    let fields = ([9u8; 16], chain.state.epoch(), key, [0u8; 3], Some(lock), [0u8; 2]);
-    let locked = replay_fields(&mut chain, fields, 2);
-    assert_eq!((locked.locked_until_ms, locked.was_locked_later), (9, false));
 }
 
 #[test]
@@ -217,12 +227,12 @@ fn whatever_a_token_writes_that_may_not_delete_is_on_probation() {
 fn r2_a_late_deletion_frees_no_newer_unfinished_root() {
     let (mut ledger, []) = Ledger::with_versions();
     let half =
-        |request: &mut RootRequest| request.retain.as_mut().unwrap().facts.completeness = Completeness::Unfinished;
+        |request: &mut RootRequest| request.retention_mut().unwrap().facts.completeness = Completeness::Unfinished;
     let seen = ledger.send(Role::Write, half).unwrap().unwrap();
     ledger.send(Role::Write, |_| {}).unwrap();
     let roots = &mut ledger.0.state.roots;
     roots.take_rows().for_each(|row| roots.restore(row));
     let newer = ledger.send(Role::Write, half).unwrap().unwrap();
-    ledger.send(Role::Write, |request| (request.retain, request.delete) = (None, Some(Deletion::of(&seen)))).unwrap();
+    ledger.send(Role::Write, |request| request.action = Deletion::of(&seen).into()).unwrap();
     assert_eq!(ledger.ids_on(Shelf::Unfinished), [newer.id]);
 }

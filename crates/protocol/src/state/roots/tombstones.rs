@@ -1,10 +1,7 @@
 //! The memory of deleted versions (R23). A deleted copy is not copied again, and a deleted original is the evidence on
 //! which a mirror deletes its copy. Each kind has a table of its own, so that neither pushes the other out.
 
-use gridvault_api::{
-    BUCKET_KEYS, Deletion, Facts, Grant, Key, ListRequest, Root, RootRequest, Serial, Version, VersionId,
-    expiry::PROBATION,
-};
+use gridvault_api::{Action, Deletion, Facts, Grant, Key, ListRequest, Root, RootRequest, Serial, Version, VersionId};
 use gridvault_block::Domain;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -38,19 +35,17 @@ pub struct Writer {
 impl Writer {
     const UNKNOWN: Self = Self { token: Serial(0), arrived_ms: 0, is_disowned: false };
 
-    /// A copy's probation begins later than its original's, so the original's counts twice. The revocation of a sync's
-    /// token says nothing of the versions that it has passed on.
-    fn of(root: &Root, deleted_ms: u64) -> Option<Self> {
-        let (token, arrived_ms, is_disowned) = (root.token, root.arrived_ms, root.facts.is_disowned);
-        let is_recent = u128::from(deleted_ms.saturating_sub(arrived_ms)) < 2 * PROBATION.as_millis();
-        let is_suspect = is_disowned || root.by_append && !root.is_copy();
-        (is_recent && is_suspect).then_some(Self { token, arrived_ms, is_disowned })
-    }
-
     fn is_disowned(self, key: &Key, access: &Access) -> bool {
         let Self { token, arrived_ms, is_disowned } = self;
         is_disowned || access.disowns(&Root { token, arrived_ms, by_append: true, ..Root::blank(key.clone()) })
     }
+}
+
+/// Which tombstone a deleted version leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Burial {
+    pub as_original: bool,
+    pub notes_writer: bool,
 }
 
 pub type Tombstones = OrdMap<(Key, Version), Tombstone>;
@@ -75,16 +70,11 @@ impl Tombstone {
 }
 
 impl Roots {
-    /// A copy that `follows_its_original` is remembered as that.
-    pub(super) fn bury(&mut self, root: &Root, deleted_ms: u64, follows_its_original: bool) {
-        let table = match root.is_copy() && !follows_its_original {
-            true => &mut self.deleted_copies,
-            // No other record is ever copied, and those of uploads come and go by the thousand.
-            false if root.key.is_reserved() && !root.key.as_str().starts_with(BUCKET_KEYS) => return,
-            false => &mut self.deleted_originals,
-        };
-        let writer = Writer::of(root, deleted_ms);
+    pub(super) fn bury(&mut self, root: &Root, deleted_ms: u64, Burial { as_original, notes_writer }: Burial) {
+        let writer = Writer { token: root.token, arrived_ms: root.arrived_ms, is_disowned: root.facts.is_disowned };
+        let writer = notes_writer.then_some(writer);
         let tombstone = Tombstone { domain: root.domain, id: root.id, began_ms: root.began_ms, deleted_ms, writer };
+        let table = if as_original { &mut self.deleted_originals } else { &mut self.deleted_copies };
         table.insert((root.key.clone(), root.version), tombstone);
     }
 
@@ -104,14 +94,9 @@ impl Roots {
         tombstone.into_iter().for_each(|tombstone| tombstone.writer = Some(writer));
     }
 
-    /// A version that a sync back has returned, and that has been deleted again, is to be returned again.
-    pub(in crate::state) fn rebury_as_original(&mut self, name: (Key, Version)) {
-        self.deleted_originals.extend(self.deleted_copies.remove_with_key(&name));
-    }
-
     /// If an administrator's request only deletes through a version of another domain, live or deleted, that domain.
     pub fn other_domain_named(&self, by: &Grant, request: &RootRequest) -> Option<Domain> {
-        let Some(Deletion::Through(version)) = request.delete.filter(|_| request.retain.is_none()) else { return None };
+        let Action::Delete(Deletion::Through(version)) = request.action else { return None };
         let name = (request.key.clone(), version);
         let buried =
             || self.deleted_originals.get(&name).or_else(|| self.deleted_copies.get(&name)).map(|it| it.domain);
@@ -124,9 +109,9 @@ impl Roots {
         of_key.any(|(_, it)| (it.domain, it.id) == (domain, id))
     }
 
-    /// Drops the tombstones of a version that has come back as `copy`.
+    /// Drops the tombstones of a version that has come back, which only a copy can.
     pub(super) fn unbury(&mut self, copy: &Root) {
-        for table in [&mut self.deleted_copies, &mut self.deleted_originals] {
+        for table in [&mut self.deleted_copies, &mut self.deleted_originals].into_iter().filter(|_| copy.is_copy()) {
             let of_key = table.range((copy.key.clone(), Version(0))..=(copy.key.clone(), Version(u64::MAX)));
             let same = of_key.filter(|(_, it)| (it.domain, it.id) == (copy.domain, copy.id));
             for name in Vec::from_iter(same.map(|(name, _)| name.clone())) {

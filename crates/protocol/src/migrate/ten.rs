@@ -4,83 +4,88 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Behind, Completeness, Condition, Deletion, Facts, Key, Kind, Lock, Origin, RequestId, Retention, Role,
-    Root, RootRequest, Seal, Serial, Series, SignedTime, Version, VersionId, WriteOrder,
+    Behind, Completeness, Condition, Deletion, Facts, Grant, Key, Kind, Origin, RequestId, Root, Seal, Serial, Series,
+    SignedTime, Version, VersionId, WriteOrder,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
+use super::eleven::{Amendment11, Facts11, Lock11, Record11, Request11, Retention11};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request10 {
+pub struct Record10 {
+    pub(super) request: Request10<Retention10>,
+    pub(super) by: Grant,
+    pub(super) salt: Salt,
+    pub(super) time_ms: u64,
+    pub(super) agreed_ms: Option<u64>,
+    pub(super) arrived_ms: u64,
+}
+
+impl From<Record10> for Record11 {
+    fn from(Record10 { request, by, salt, time_ms, agreed_ms, arrived_ms }: Record10) -> Self {
+        Self { request: request.into(), by, salt, time_ms, agreed_ms, arrived_ms, grid: 0, joint_job: None }
+    }
+}
+
+/// Formats 5 to 9 have the same, with a retention of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Request10<R> {
     id: RequestId,
     epoch: Epoch,
     key: Key,
-    retain: Option<Retention10>,
+    retain: Option<R>,
     delete: Option<Deletion>,
     only_if: Option<Condition>,
-    lock: Option<Lock>,
+    lock: Option<Lock11>,
     held_until_ms: u64,
     amend: Option<Amendment10>,
 }
 
-impl From<Request10> for RootRequest {
-    fn from(Request10 { id, epoch, key, retain, delete, only_if, lock, held_until_ms, amend }: Request10) -> Self {
-        let (retain, amend) = (retain.map(Into::into), amend.map(Into::into));
-        Self { retain, delete, only_if, lock, held_until_ms, amend, ..Self::blank(id, epoch, key) }
+impl<R: Into<Retention10>> From<Request10<R>> for Request11 {
+    fn from(Request10 { id, epoch, key, retain, delete, only_if, lock, held_until_ms, amend }: Request10<R>) -> Self {
+        let retain = retain.map(|retention| retention.into().into());
+        let amend = amend.map(|as_in_ten| Amendment11 { as_in_ten, is_copied: false, disowns: false });
+        Self { id, epoch, key, retain, delete, displace: None, only_if, lock, held_until_ms, amend, refusal: None }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Retention10 {
-    receipt: Receipt,
-    facts: Facts10,
-    metadata: Bytes,
-    began: Option<SignedTime>,
-    salt: Option<Salt>,
-    annotation: Bytes,
+pub(super) struct Retention10 {
+    pub receipt: Receipt,
+    pub facts: Facts10,
+    pub metadata: Bytes,
+    pub began: Option<SignedTime>,
+    pub salt: Option<Salt>,
+    pub annotation: Bytes,
 }
 
-impl From<Retention10> for Retention {
+impl From<Retention10> for Retention11 {
     fn from(Retention10 { receipt, facts, metadata, began, salt, annotation }: Retention10) -> Self {
-        Self { facts: facts.into(), metadata, began, salt, annotation, ..Self::of(receipt) }
+        let facts = Facts11 { as_in_ten: facts, ..Facts11::default() };
+        Self { receipt, facts, metadata, began, salt, annotation, neighbours: Default::default() }
     }
 }
 
-/// Formats 5 to 9 have the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Amendment10 {
-    version: Version,
-    was: Bytes,
-    was_held_until_ms: Option<u64>,
-    annotation: Bytes,
-    held_until_ms: u64,
+    pub version: Version,
+    pub was: Bytes,
+    pub was_held_until_ms: Option<u64>,
+    pub annotation: Bytes,
+    pub held_until_ms: u64,
 }
 
-impl From<Amendment10> for Amendment {
-    fn from(Amendment10 { version, was, was_held_until_ms, annotation, held_until_ms }: Amendment10) -> Self {
-        Self {
-            version,
-            was,
-            was_held_until_ms,
-            annotation,
-            held_until_ms,
-            is_copied: false,
-            disowns: false,
-            vouches: false,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Facts10 {
-    kind: Kind,
-    completeness: Completeness,
-    has_files: Option<bool>,
-    order: Option<WriteOrder>,
-    has_deltas: bool,
-    seal: Option<Box<Seal>>,
-    origin: Option<Box<Origin>>,
-    new_percent: Option<u8>,
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Facts10 {
+    pub kind: Kind,
+    pub completeness: Completeness,
+    pub has_files: Option<bool>,
+    pub order: Option<WriteOrder>,
+    pub has_deltas: bool,
+    pub seal: Option<Box<Seal>>,
+    pub origin: Option<Box<Origin>>,
+    pub new_percent: Option<u8>,
 }
 
 impl From<Facts10> for Facts {
@@ -140,13 +145,4 @@ impl From<Root10> for Root {
             behind: old.behind,
         }
     }
-}
-
-/// Marks an unfinished root that is to get the number which this format gave: one above those that its key has.
-pub(crate) const NUMBERED_BY_KEY: Version = Version(0);
-
-/// Makes the root of a [`Request10`] what a checkpoint has for it. `role` is its writer's.
-pub(crate) fn fill_in(root: Root, role: Role) -> Root {
-    let version = if root.is_unfinished() { NUMBERED_BY_KEY } else { root.version };
-    Root { version, has_own_hold: root.held_until_ms > 0, by_append: role == Role::Append, ..root }
 }
