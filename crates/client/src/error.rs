@@ -43,3 +43,7 @@ impl Error {
         matches!(self, Self::Refused(api::Error::Expired | api::Error::Lost(_)))
     }
 }
+
+pub(crate) fn invalid(why: impl Into<String>) -> Error {
+    Error::Refused(api::Error::Invalid(why.into()))
+}

@@ -20,10 +20,12 @@ mod error;
 mod fingerprint;
 mod gateways;
 mod get;
+mod heal;
 mod pacing;
 mod progress;
 mod put;
 mod reporting;
+mod resume;
 mod roots;
 mod sealer;
 mod sealing;
@@ -34,6 +36,7 @@ mod subtrees;
 mod sync;
 mod tree;
 mod unfinished;
+mod upload;
 pub mod walk;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
@@ -48,14 +51,20 @@ pub use error::{Error, Result};
 pub use fingerprint::{Fingerprint, Fingerprinter};
 use gateways::Gateways;
 pub use get::{Download, Shown, Substitute, TreeReader, Wholeness};
+pub use heal::mend::Mended;
 use pacing::Pacing;
 pub use progress::Progress;
-pub use put::{LastCheck, Mended, OptionalReads, Piece, PutOptions, Staged, Stored, Trailer};
+pub use put::{
+    Staged, Stored,
+    options::{LastCheck, PutOptions, Trailer},
+    scan::source::Piece,
+};
 pub use reporting::Naming;
 pub use roots::{Change, RequestName};
 pub use sealing::Sealing;
 pub use sync::{SyncOptions, SyncProgress, Synced};
 pub use tree::{Child, Part};
+pub use upload::OptionalReads;
 
 /// A client of one grid. Clones share a connection, and stay with one gateway until it fails.
 #[derive(Clone)]

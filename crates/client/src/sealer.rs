@@ -3,16 +3,15 @@
 //! A leaf has two names. Its *id* names its content, and its *address* names the block that holds it. A plain, whole
 //! leaf's block is its content, so its id is the hash in its address. A sealed leaf's id is a keyed hash, which no grid
 //! ever sees, and its address is that of its sealed bytes.
-
-use std::{collections::BTreeMap, sync::Arc};
+//!
+//! A backup sends only [`Payload`]s, and only this file can make one. So content that a client with a secret has not
+//! sealed cannot be sent.
 
 use bytes::Bytes;
-use gridvault_api::NewBlock;
-use gridvault_block::{Address, Child, Compressed, ContentHash, Header, Height, Salt, Subtree};
-use gridvault_seal::Packer;
-use parking_lot::Mutex;
+use gridvault_block::{Address, Child, Codec, Compressed, ContentHash, Height, Salt, Subtree};
+use gridvault_seal::{Copied, Packer};
 
-use crate::{Chunking, Client, chunking::Chunker, put::Leaf};
+use crate::{Chunking, Client, chunking::Chunker};
 
 /// Names a leaf's content, in whichever form that is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,24 +24,111 @@ impl LeafId {
     }
 }
 
-/// The packed leaves that the lists of a backup's base name, as far as those are in memory.
-pub(crate) type Listed = Arc<Mutex<BTreeMap<LeafId, Child>>>;
+/// Some content of a stream, as its source gave it.
+#[derive(Clone)]
+pub(crate) struct Content {
+    bytes: Bytes,
+    is_detached: bool,
+}
+
+impl Content {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { bytes, is_detached: false }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Content is at first a slice that keeps the source's whole buffer alive, while the window counts only the slice.
+    pub fn detach(&mut self) {
+        if !std::mem::replace(&mut self.is_detached, true) {
+            self.bytes = Bytes::copy_from_slice(&self.bytes);
+        }
+    }
+}
+
+/// The data of a block, which the grid may see.
+#[derive(Clone)]
+pub(crate) struct Payload(Form);
+
+#[derive(Clone)]
+enum Form {
+    /// It is compressed only if it has to be sent.
+    Plain(Content),
+    Packed {
+        data: Bytes,
+        stream_bytes: u64,
+    },
+}
+
+impl Payload {
+    /// What it takes of the window.
+    pub fn held_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Plain(Content { bytes: data, .. }) | Form::Packed { data, .. } => data.len(),
+        }
+    }
+
+    /// Its size in its stream, which for a list is nothing.
+    pub fn stream_bytes(&self) -> u64 {
+        match &self.0 {
+            Form::Plain(content) => content.bytes.len() as u64,
+            Form::Packed { stream_bytes, .. } => *stream_bytes,
+        }
+    }
+
+    pub fn plain(&self) -> Option<&Bytes> {
+        if let Form::Plain(content) = &self.0 { Some(&content.bytes) } else { None }
+    }
+
+    /// See [`Content::detach`].
+    pub fn detach(&mut self) {
+        if let Form::Plain(content) = &mut self.0 {
+            content.detach();
+        }
+    }
+
+    /// The result keeps no buffer of the source alive.
+    pub fn compress(self) -> Compressed {
+        match self.0 {
+            Form::Packed { data, .. } => Compressed::packed(data),
+            Form::Plain(mut content) => match Compressed::new(&content.bytes) {
+                Compressed { codec: Codec::Raw, .. } => {
+                    content.detach();
+                    Compressed::raw(content.bytes)
+                }
+                compressed => compressed,
+            },
+        }
+    }
+}
+
+/// A leaf, a delta or a list, at the home of its own hash.
+#[derive(Clone)]
+pub(crate) struct Made {
+    pub child: Child,
+    pub payload: Payload,
+}
 
 /// Makes the leaves of the streams that have one salt and one secret, or none.
 #[derive(Clone)]
 pub(crate) struct Sealer {
     packer: Packer,
     chunking: Chunking,
-    pub listed: Listed,
 }
 
 impl Client {
     pub(crate) fn sealer(&self, salt: Salt) -> Sealer {
-        Sealer { packer: self.packer(salt), chunking: self.options.chunking, listed: Listed::default() }
+        Sealer { packer: self.packer(salt), chunking: self.options.chunking }
     }
 }
 
 impl Sealer {
+    pub fn salt(&self) -> Salt {
+        self.packer.salt
+    }
+
     pub fn seals(&self) -> bool {
         self.packer.secret.is_some()
     }
@@ -61,12 +147,12 @@ impl Sealer {
         self.chunking.window(data)
     }
 
-    /// What decides whether a pointer block ends with this `block`. Its home does not count, nor whether a plain leaf is a
-    /// delta. So segments are known before either is chosen, and are the same on the next night.
+    /// What decides whether a pointer block ends with the block that has this `hash`. Its home does not count, nor whether a
+    /// plain leaf is a delta. So segments are known before either is chosen, and are the same on the next night.
     ///
-    /// A sealed leaf goes by its address, since a source that takes it over unread does not know its id.
-    pub fn hash_for_grouping(&self, block: Child, id: Option<LeafId>) -> ContentHash {
-        id.filter(|_| !self.seals()).map_or(block.address.hash(), |id| id.0)
+    /// A sealed leaf goes by its block, since a source that takes it over unread does not know its id.
+    pub fn hash_for_grouping(&self, hash: ContentHash, id: Option<LeafId>) -> ContentHash {
+        id.filter(|_| !self.seals()).map_or(hash, |id| id.0)
     }
 
     /// Two sealers have the same rules only if they cut and name all content alike.
@@ -83,60 +169,43 @@ impl Sealer {
         LeafId(self.name(content).hash())
     }
 
-    /// The whole leaf that holds `content`, at the home of its own hash.
-    pub fn leaf(&self, content: Bytes) -> Leaf {
-        self.leaf_named(self.name(&content), content)
+    /// The whole leaf that holds `content`.
+    pub fn leaf(&self, content: Content) -> Made {
+        self.leaf_named(self.name(&content.bytes), content)
     }
 
     /// Like [`Self::leaf`], given the [name](Self::name) of `content`.
-    pub fn leaf_named(&self, name: Address, content: Bytes) -> Leaf {
-        let (id, bytes) = (LeafId(name.hash()), content.len() as u64);
+    pub fn leaf_named(&self, name: Address, content: Content) -> Made {
+        let bytes = content.bytes.len() as u64;
         // An empty stream has nothing to hide, and a packed leaf without bytes would be a list.
-        if !self.seals() || content.is_empty() {
+        if !self.seals() || bytes == 0 {
             let address = if self.seals() { Address::of(self.packer.salt, &[], &[]) } else { name };
-            return Leaf::known(id, Child { address, subtree: Subtree::leaf(bytes) }, content);
+            let child = Child { address, subtree: Subtree::leaf(bytes) };
+            return Made { child, payload: Payload(Form::Plain(content)) };
         }
-        let data = self.packer.whole(id.0, &content);
-        Leaf::known(id, self.describe(&data, bytes), data)
+        self.packed(&[], self.packer.whole(name.hash(), &content.bytes), bytes)
     }
 
-    /// The list for a pointer block over leaves with these ids, and its data.
-    pub fn list(&self, ids: impl Iterator<Item = Option<LeafId>>) -> (Child, Bytes) {
-        let data = self.packer.list(ids.map(|id| Some(id?.0)));
-        (self.describe(&data, 0), data)
+    /// `None` if the `copies` do not fit `content`, or a reader would refuse so many.
+    pub fn delta(&self, id: LeafId, content: &[u8], bases: &[Child], copies: &[Copied]) -> Option<Made> {
+        Some(self.packed(bases, self.packer.delta(id.0, content, bases, copies)?, content.len() as u64))
     }
 
-    fn describe(&self, data: &[u8], bytes: u64) -> Child {
-        Child {
-            address: Address::of_packed(self.packer.salt, &[], data),
-            subtree: Subtree { height: Height::packed(0), bytes },
-        }
+    /// The list for a pointer block over leaves with these ids.
+    pub fn list(&self, ids: impl Iterator<Item = Option<LeafId>>) -> Made {
+        self.packed(&[], self.packer.list(ids.map(|id| Some(id?.0))), 0)
+    }
+
+    fn packed(&self, bases: &[Child], data: Bytes, bytes: u64) -> Made {
+        let depth = bases.iter().map(|base| base.subtree.height.depth() + 1).max().unwrap_or(0);
+        let address = Address::of_packed(self.packer.salt, bases, &data);
+        let child = Child { address, subtree: Subtree { height: Height::packed(depth), bytes } };
+        Made { child, payload: Payload(Form::Packed { data, stream_bytes: bytes }) }
     }
 
     /// The data of the block `leaf`, if `content` gives that very block.
-    pub fn remake(&self, leaf: Child, content: Bytes) -> Option<Bytes> {
-        let made = self.leaf(content);
-        made.data.filter(|_| made.child.address.hash() == leaf.address.hash())
-    }
-
-    /// A leaf as it is sent, given its block's data.
-    pub fn block(&self, address: Address, data: &Bytes) -> NewBlock {
-        let packed = self.header(address, data).map(|_| Compressed::packed(data.clone()));
-        NewBlock { address, children: Vec::new(), compressed: packed.unwrap_or_else(|| Compressed::new(data)) }
-    }
-
-    /// A leaf's size in its stream, given its block's data.
-    pub fn content_bytes(&self, address: Address, data: &[u8]) -> u64 {
-        self.header(address, data).map_or(data.len() as u64, |header| header.bytes.into())
-    }
-
-    /// `None` for a plain leaf.
-    fn header(&self, address: Address, data: &[u8]) -> Option<Header> {
-        let header = Header::read(data).ok();
-        if self.seals() && !data.is_empty() {
-            return Some(header.filter(|it| it.is_sealed).expect("a client with a secret sends no plain text"));
-        }
-        // Content may look like a list, but does not have a list's address.
-        header.filter(|it| it.is_list() && Address::of_packed(self.packer.salt, &[], data).hash() == address.hash())
+    pub fn remake(&self, leaf: Child, content: Bytes) -> Option<Payload> {
+        let Made { child, payload } = self.leaf(Content::new(content));
+        (child.address.hash() == leaf.address.hash()).then_some(payload)
     }
 }

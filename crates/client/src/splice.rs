@@ -16,8 +16,13 @@ use gridvault_block::{Receipt, Salt};
 use crate::{
     Chunking, Client, Error, Part, Result,
     get::fetch::{read, wanted},
-    put::{BaseHint, Leaf, store_leaves},
+    put::{
+        base::candidates::BaseHint,
+        scan::leaf::{Block, Leaf},
+        store_without_root,
+    },
     roots::ask_for,
+    sealer::{Content, LeafId},
     session::Session,
     subtrees::leaves_in,
 };
@@ -45,7 +50,7 @@ impl Client {
                 return Ok(receipt);
             }
             let hint = BaseHint::of(key);
-            match store_leaves(&session, hint, false, false, spliced(&session, salt, &stretches)).await {
+            match store_without_root(&session, hint, false, false, |_| spliced(&session, salt, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
@@ -144,11 +149,15 @@ async fn join(session: &Session, salt: Salt, before: Arc<Stretch>, after: Arc<St
         recut(session, salt, chunking, &before, &after).await?
     };
     let sealer = session.client.sealer(salt);
-    let hash = move || seam.into_iter().map(|data| sealer.leaf(data)).collect::<Vec<_>>();
+    let leaf = move |content: Bytes| {
+        let name = sealer.name(&content);
+        Leaf::made(LeafId(name.hash()), sealer.leaf_named(name, Content::new(content)))
+    };
+    let hash = move || seam.into_iter().map(leaf).collect::<Vec<_>>();
     let mut leaves = host.compute(hash).await;
     let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
     // A part may have stored a leaf again that the base has at another home. The base's copy is then the one to keep.
-    leaves.extend(kept.map(|leaf| Leaf { is_placed: false, ..Leaf::stored(leaf.child) }));
+    leaves.extend(kept.map(|leaf| Leaf { block: Block::Named(leaf.child), ..Leaf::unread(leaf.child) }));
     Ok(leaves)
 }
 

@@ -9,7 +9,7 @@ use gridvault_block::{Address, Compressed, Salt, Subtree};
 use crate::{
     Client, Error, Result,
     get::fetch::{read, wanted},
-    sealer::LeafId,
+    sealer::{LeafId, Made, Payload},
     session::Session,
     tree::{Child, Part, is_of_a_stream, split_list},
 };
@@ -99,7 +99,7 @@ pub(crate) async fn remake_list(
     salt: Salt,
     leaves: &[Child],
     list: Child,
-) -> Result<Option<bytes::Bytes>> {
+) -> Result<Option<Payload>> {
     let (sealer, mut ids) = (session.client.sealer(salt), Vec::new());
     for leaves in leaves.chunks(session.client.options.chunking.mean_children()) {
         let wanted = Vec::from_iter(leaves.iter().map(|leaf| (leaf.address, Some(leaf.subtree.bytes))));
@@ -108,8 +108,8 @@ pub(crate) async fn remake_list(
             blocks => ids.extend(blocks?.iter().map(|it| Some(sealer.id(&it.data)))),
         }
     }
-    let (made, data) = sealer.list(ids.into_iter());
-    Ok((made.address.hash() == list.address.hash()).then_some(data))
+    let Made { child, payload } = sealer.list(ids.into_iter());
+    Ok((child.address.hash() == list.address.hash()).then_some(payload))
 }
 
 /// The ids in each of `lists`. The session must leave packed leaves as they are.

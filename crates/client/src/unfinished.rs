@@ -9,8 +9,8 @@ use gridvault_block::{Address, Compressed, MAX_CHILDREN, Receipt, Salt};
 use crate::{
     Chunking, Error, Result,
     progress::Counter,
-    put::{Detour, ReceiptTable},
     session::Session,
+    upload::{Detour, ReceiptTable, write_some},
 };
 
 /// A root is written only once this part of a leaf, which is 4 KiB, has been sent for each orphan. Naming one takes about
@@ -55,6 +55,9 @@ impl Adopter<'_> {
         let address = Address::of(self.salt, &Vec::from_iter(children.iter().map(Receipt::child)), &[]);
         let (address, compressed) = (self.detour.around(address), Compressed::raw(Bytes::new()));
         let parent = &mut [NewBlock { address, children: children.to_vec(), compressed }];
-        self.receipts.write_some(self.session, parent, Pace::Prompt, self.sent_bytes).await?.pop().ok_or(Error::EXPIRED)
+        write_some(self.session, self.receipts, parent, Pace::Prompt, self.sent_bytes)
+            .await?
+            .pop()
+            .ok_or(Error::EXPIRED)
     }
 }

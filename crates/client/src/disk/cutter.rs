@@ -23,7 +23,7 @@ use crate::{
     Chunking, Part, Piece,
     chunking::Chunker,
     get::fetch::{read, wanted},
-    sealer::{LeafId, Sealer},
+    sealer::{Content, LeafId, Sealer},
     session::Session,
     subtrees::{ids_in, leaves_in},
 };
@@ -78,7 +78,7 @@ impl<'a> Cutter<'a> {
         let options = session.client.options;
         let reader = Reader::new(disk, options);
         let sealer = session.client.sealer(previous.as_ref().map_or(Salt::default(), |root| root.salt));
-        let hash_of_zeros = sealer.leaf(reader.zeros.clone()).child.address.hash();
+        let hash_of_zeros = sealer.leaf(Content::new(reader.zeros.clone())).child.address.hash();
         Self {
             session,
             chunking: options.chunking,

@@ -23,7 +23,7 @@ pub use self::{
     checkpoints::{Bitmaps, Unchecked},
     twice::ReadTwice,
 };
-use crate::{Client, Error, Piece, PutOptions, Result, Stored, session::Session};
+use crate::{Client, Error, Piece, PutOptions, Result, Stored, put::scan::source::Source, session::Session};
 
 /// A disk whose size and content stay the same for the whole backup.
 pub trait Disk: Send + Sync {
@@ -122,7 +122,8 @@ impl Client {
     ) -> Result<Stored> {
         let pieces = self.pieces_of(disk, previous).await?.map_err(io::Error::other);
         let reread = |range| disk.read(range);
-        self.put_rereadable(key, pieces.boxed(), Some(&reread), put).await.map_err(|error| match error {
+        let source = Source::stream(self, pieces.boxed(), put.progress.clone());
+        self.put_from(key, source, Some(&reread), put).await.map_err(|error| match error {
             Error::Input(cause) => cause.downcast().unwrap_or_else(Error::Input),
             error => error,
         })

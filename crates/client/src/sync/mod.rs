@@ -33,7 +33,7 @@ use self::{listing::Listed, plan::Plan, source::Source, window::Window};
 use crate::{
     Client, Error, Result,
     progress::Counter,
-    put::{ReceiptTable, keep_receipts_valid},
+    upload::{ReceiptTable, keep_receipts_valid},
 };
 
 /// How many keys are worked on at once. A small key costs three round trips, and a connection takes 256 calls.

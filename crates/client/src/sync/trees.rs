@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use super::{Run, unfinished::Unfinished, window::data_bytes};
 use crate::{
     Error, Result,
-    put::{BlockRef, ReceiptTable},
     session::{MAX_TRIES, Session, check_answer_count},
     subtrees::remake_list,
     tree::split_list,
+    upload::{BlockRef, ReceiptTable, write_some},
 };
 
 /// How often one set of children may have to be fetched, because receipts expire or other versions fail to bring them.
@@ -180,12 +180,8 @@ impl<'a> Tree<'a> {
                 return Err(Error::Broken(why.into()));
             }
             let data = remake_list(&Session::new(&writer), self.root.salt, leaves, list).await?.ok_or(lost)?;
-            self.write(&mut [NewBlock {
-                address: list.address,
-                children: Vec::new(),
-                compressed: Compressed::packed(data),
-            }])
-            .await?;
+            self.write(&mut [NewBlock { address: list.address, children: Vec::new(), compressed: data.compress() }])
+                .await?;
             has_made_one = true;
         }
         Ok(has_made_one)
@@ -216,7 +212,7 @@ impl Run<'_> {
     /// Writes as many of the blocks as the link takes in one call.
     pub async fn write_some(&self, session: &Session, blocks: &mut [NewBlock]) -> Result<Vec<Receipt>> {
         let pace = if WriteIntent::of(&*blocks).cost > SMALL_WRITE_BYTES { Pace::Bulk } else { Pace::Prompt };
-        self.receipts.write_some(session, blocks, pace, &self.options.progress.sent).await
+        write_some(session, &self.receipts, blocks, pace, &self.options.progress.sent).await
     }
 }
 

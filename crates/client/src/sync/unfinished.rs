@@ -12,9 +12,9 @@ use tokio::time::sleep;
 use super::Run;
 use crate::{
     Chunking, Result,
-    put::Detour,
     session::Session,
     unfinished::{Adopter, pays_for},
+    upload::Detour,
 };
 
 const KEEP_EVERY: Duration = Duration::from_secs(2);

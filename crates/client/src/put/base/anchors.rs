@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_block::Child;
+use gridvault_block::ContentHash;
 
-use super::Position;
+use super::index::Position;
 
 const LEAVES_IN_ANCHOR: usize = 3;
 /// About 6 MiB, which has every segment of half a terabyte. Of a larger base a sample is kept.
@@ -29,7 +29,7 @@ struct End {
 
 impl Anchors {
     /// Notes a pointer block of a base, which has these children and ends at `end`.
-    pub fn note(&mut self, children: impl DoubleEndedIterator<Item = Child>, end: Position) {
+    pub fn note(&mut self, children: impl DoubleEndedIterator<Item = ContentHash>, end: Position) {
         let Some(anchor) = anchor(children) else { return };
         let new = End { candidate: end.candidate as u8, offset: end.offset, is_ambiguous: false };
         let old = self.ends.entry(anchor).or_insert(new);
@@ -43,13 +43,13 @@ impl Anchors {
     }
 
     /// Where a segment that ends like this one ends in the likeliest candidate that has it.
-    pub fn end_of(&self, children: impl DoubleEndedIterator<Item = Child>) -> Option<Position> {
+    pub fn end_of(&self, children: impl DoubleEndedIterator<Item = ContentHash>) -> Option<Position> {
         let end = self.ends.get(&anchor(children)?).filter(|end| !end.is_ambiguous)?;
         Some(Position { candidate: end.candidate.into(), offset: end.offset })
     }
 }
 
-fn anchor(children: impl DoubleEndedIterator<Item = Child>) -> Option<u64> {
-    let last = children.rev().take(LEAVES_IN_ANCHOR).map(|child| child.address.hash().short());
+fn anchor(children: impl DoubleEndedIterator<Item = ContentHash>) -> Option<u64> {
+    let last = children.rev().take(LEAVES_IN_ANCHOR).map(|hash| hash.short());
     last.reduce(|anchor, hash| anchor.rotate_left(21) ^ hash)
 }

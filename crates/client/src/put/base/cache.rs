@@ -1,25 +1,22 @@
-//! The pointer blocks of a base that are in memory, with an index from a block's hash to its parent among them.
+//! The pointer blocks of a base that are in memory, and the search among them for a block's parent.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     iter,
     ops::Range,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
 };
 
-use gridvault_block::{Address, Block, Child, Salt};
-use parking_lot::RwLock;
+use gridvault_block::{Address, Block, Child, ContentHash, Home, Salt};
 
-use super::Position;
+use super::index::{Index, NodeKey, Position};
 use crate::{
     Result,
     get::fetch::{read, wanted},
-    put::{leaves::Leaf, segments::Segment, upload::Upload},
-    sealer::{LeafId, Listed},
+    put::scan::leaf::{self, Leaf},
+    sealer::LeafId,
     tree::{Part, split_list},
+    upload::Upload,
 };
 
 /// The cache holds one child for so many bytes of the window. A child takes about 100 bytes of memory, so the default
@@ -75,13 +72,13 @@ pub(super) struct Place<'a> {
 }
 
 impl<'a> Place<'a> {
-    /// The next child of the same node, if it has the hash of `address`.
-    pub fn next_if_of(self, address: Address) -> Option<Self> {
-        Self { index: self.index + 1, ..self }.if_of(address)
+    /// The next child of the same node, if it has this hash.
+    pub fn next_if_of(self, hash: ContentHash) -> Option<Self> {
+        Self { index: self.index + 1, ..self }.if_of(hash)
     }
 
-    fn if_of(self, address: Address) -> Option<Self> {
-        (self.node.block.children.get(self.index)?.address.hash() == address.hash()).then_some(self)
+    fn if_of(self, hash: ContentHash) -> Option<Self> {
+        (self.node.block.children.get(self.index)?.address.hash() == hash).then_some(self)
     }
 
     fn into_pair(self) -> (Child, &'a Arc<Node>) {
@@ -89,103 +86,79 @@ impl<'a> Place<'a> {
     }
 }
 
-/// A node's candidate, offset and depth.
-type NodeKey = (u8, u64, u8);
-
-/// The index of the cache, which the scanner's jobs read too.
-#[derive(Default)]
-pub(crate) struct Places {
-    /// For the short hash of each child of each cached node: the child's index in that node.
-    indexes: RwLock<BTreeMap<(u64, NodeKey), u16>>,
-    /// See [`Upload::frees_early`].
-    pub may_free: AtomicBool,
-}
-
-impl Places {
-    /// Frees the data of the leaves that the base has, if the source can give it again.
-    pub fn free(&self, leaves: &mut [Leaf]) {
-        if !self.may_free.load(Relaxed) {
-            return;
-        }
-        let indexes = self.indexes.read();
-        let has = |hash| indexes.range((hash, (0, 0, 0))..).next().is_some_and(|((other, _), _)| *other == hash);
-        for leaf in leaves {
-            let Child { address, subtree } = leaf.child;
-            // Reading a delta's content again would not give its block.
-            if has(address.hash().short()) && !subtree.height.has_deltas() {
-                leaf.is_freed = leaf.data.take().is_some();
-            }
-        }
-    }
+/// The base's pointer block over exactly the leaves of one segment.
+#[derive(Clone, Copy)]
+pub(crate) struct Twin {
+    pub pointer: Child,
+    /// The home of that block's list, if it has one.
+    pub list_home: Option<Home>,
 }
 
 pub(super) struct Cache {
     nodes: BTreeMap<NodeKey, Arc<Node>>,
     /// The nodes in the order in which they were read, and will be evicted.
     queue: VecDeque<Arc<Node>>,
-    places: Arc<Places>,
-    listed: Listed,
+    pub index: Arc<Index>,
     children: usize,
     pub max_children: usize,
 }
 
 impl Cache {
-    pub fn new(window_bytes: usize, listed: Listed, places: Arc<Places>) -> Self {
+    pub fn new(window_bytes: usize, index: Index) -> Self {
         let max_children = MIN_CHILDREN.max(window_bytes / WINDOW_BYTES_PER_CHILD);
-        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), places, listed, children: 0, max_children }
+        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), index: Arc::new(index), children: 0, max_children }
     }
 
-    /// Finds the block that has the hash of `address`, at whichever home. Returns it with its parent.
+    /// Finds the block that has this hash, at whichever home. Returns it with its parent.
     ///
     /// The base may have it at several homes. Taking the nearest keeps each copy in use, so that each can be healed.
-    pub fn find(&self, address: Address, near: Position) -> Option<(Child, &Arc<Node>)> {
-        self.place_of(address, near).map(Place::into_pair)
+    pub fn find(&self, hash: ContentHash, near: Position) -> Option<(Child, &Arc<Node>)> {
+        self.place_of(hash, near).map(Place::into_pair)
     }
 
-    pub fn place_of(&self, address: Address, near: Position) -> Option<Place<'_>> {
-        let (hash, here) = (address.hash().short(), (near.candidate as u8, near.offset, u8::MAX));
-        let indexes = self.places.indexes.read();
-        let before = indexes.range(..=(hash, here)).next_back();
-        let neighbours = before.into_iter().chain(indexes.range((hash, here)..).next());
-        let places = neighbours.filter(|((other, _), _)| *other == hash);
+    pub fn place_of(&self, hash: ContentHash, near: Position) -> Option<Place<'_>> {
+        let (short, here) = (hash.short(), (near.candidate as u8, near.offset, u8::MAX));
+        let indexes = self.index.places.read();
+        let before = indexes.range(..=(short, here)).next_back();
+        let neighbours = before.into_iter().chain(indexes.range((short, here)..).next());
+        let places = neighbours.filter(|((other, _), _)| *other == short);
         let places = places.filter_map(|((_, key), index)| Some((self.nodes.get(key)?, *index)));
         let (node, index) = places.min_by_key(|(node, _)| node.distance(near))?;
-        Place { node, index: index.into() }.if_of(address)
+        Place { node, index: index.into() }.if_of(hash)
     }
 
-    /// Moves a segment's leaves to the homes that they have in the base, and notes if the base has the whole segment.
-    /// Returns the nodes whose children the segment takes over.
-    pub fn match_segment(&self, salt: Salt, segment: &mut Segment, near: Position) -> Vec<Arc<Node>> {
+    /// Moves a segment's leaves to the homes that they have in the base. Returns the segment's twin if it has one, and the
+    /// nodes whose children the segment takes over.
+    pub fn match_segment(&self, salt: Salt, leaves: &mut [Leaf], near: Position) -> (Option<Twin>, Vec<Arc<Node>>) {
         let (mut parents, mut place) = (Vec::new(), None::<Place>);
-        for leaf in &mut segment.children {
+        for leaf in &mut *leaves {
             // No node is nearer than the one over the position. So an unchanged segment takes a single search.
-            let next = place
-                .filter(|it| it.node.distance(near) == (false, 0))
-                .and_then(|it| it.next_if_of(leaf.child.address));
-            place = next.or_else(|| self.place_of(leaf.child.address, near));
+            let next =
+                place.filter(|it| it.node.distance(near) == (false, 0)).and_then(|it| it.next_if_of(leaf.hash()));
+            place = next.or_else(|| self.place_of(leaf.hash(), near));
             // A block that the source took from a stored stream already has its home.
-            let found = place.map(Place::into_pair).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
+            let found =
+                place.map(Place::into_pair).filter(|(child, _)| !leaf.is_found() || leaf.child() == Some(*child));
             if let Some((child, parent)) = found {
-                (leaf.child, leaf.is_placed) = (child, true);
+                leaf.block = leaf::Block::Found(child);
                 parents.push(parent);
             }
         }
-        if parents.len() == segment.children.len() {
+        if parents.len() == leaves.len() {
             // A leaf that the base has many times may have been found under another parent than its neighbours.
             let mut lists = Vec::from_iter(parents.iter().map(|parent| split_list(&parent.block.children).1));
             lists.dedup();
-            let children = |list| Vec::from_iter(segment.children.iter().map(|leaf| leaf.child).chain(list));
+            let children = |list| Vec::from_iter(leaves.iter().filter_map(Leaf::child).chain(list));
             if let Some(((pointer, parent), list)) = lists
                 .into_iter()
-                .find_map(|list| Some((self.find(Address::of(salt, &children(list), &[]), near)?, list)))
+                .find_map(|list| Some((self.find(Address::of(salt, &children(list), &[]).hash(), near)?, list)))
                 && pointer.subtree.height.level() == 1
             {
-                (segment.in_base, segment.list_home) = (Some(pointer), list.map(|list| list.address.home()));
-                return vec![parent.clone()];
+                return (Some(Twin { pointer, list_home: list.map(|list| list.address.home()) }), vec![parent.clone()]);
             }
         }
         parents.dedup_by_key(|node| node.key());
-        parents.into_iter().cloned().collect()
+        (None, parents.into_iter().cloned().collect())
     }
 
     /// Brings the pointer blocks over `range` into the cache, from left to right, and calls `on_read` for each that
@@ -221,7 +194,7 @@ impl Cache {
             let absent = wanted(absent);
             let mut blocks = match absent.is_empty() {
                 true => Vec::new().into_iter(),
-                false => read(upload.session, upload.salt, &absent).await?.into_iter(),
+                false => read(upload.session, upload.salt(), &absent).await?.into_iter(),
             };
             for ((part, parent), cached) in group.into_iter().zip(cached) {
                 let is_cached = cached.is_some();
@@ -258,12 +231,12 @@ impl Cache {
 
     pub fn set_ids(&self, node: &Arc<Node>, ids: Vec<Option<LeafId>>) {
         if node.ids.set(ids).is_ok() && self.nodes.contains_key(&node.key()) {
-            self.listed.lock().extend(node.leaves());
+            self.index.listed.lock().extend(node.leaves());
         }
     }
 
     fn insert(&mut self, node: Arc<Node>) {
-        let mut indexes = self.places.indexes.write();
+        let mut indexes = self.index.places.write();
         for (index, child) in node.block.children.iter().enumerate() {
             indexes.insert((child.address.hash().short(), node.key()), index as u16);
         }
@@ -275,7 +248,7 @@ impl Cache {
         {
             self.children -= 1 + oldest.block.children.len();
             self.nodes.remove(&oldest.key());
-            oldest.leaves().for_each(|(id, _)| _ = self.listed.lock().remove(&id));
+            oldest.leaves().for_each(|(id, _)| _ = self.index.listed.lock().remove(&id));
             for child in &oldest.block.children {
                 indexes.remove(&(child.address.hash().short(), oldest.key()));
             }

@@ -1,0 +1,133 @@
+//! The last stage: writes the root, which makes the tree a version of its key. The grid's answer is the acknowledgement.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{FutureExt, TryStreamExt};
+use gridvault_api::{self as api, Completeness, Deletion, Facts, Kind, Retention, Root, SignedTime, WriteOrder};
+
+use super::{
+    options::{Backup, PutOptions},
+    send::Sent,
+};
+use crate::{Change, Error, Result, error::invalid, roots, session::MAX_TRIES, upload::Upload};
+
+pub(super) struct Commit<'a> {
+    pub backup: Backup<'a>,
+    pub upload: &'a Upload<'a>,
+}
+
+impl Commit<'_> {
+    pub async fn run(&self, tree: &Sent<'_>) -> Result<Root> {
+        let Backup { session, key, options, .. } = self.backup;
+        let (mut receipt, carried) = tree.ready_to_commit().await?;
+        let mut facts = self.facts(receipt.subtree.bytes);
+        // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
+        if let Some(started) = options.started.filter(|it| it.elapsed() > roots::START_SLACK)
+            && options.began.get().is_none()
+        {
+            let time = session.client.time_of_start(key, started).boxed().await?;
+            options.began.get_or_init(|| time);
+        }
+        facts.is_unproved = options.is_unproved || options.began.get().is_some_and(SignedTime::is_too_late);
+        let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
+        for _ in 0..MAX_TRIES {
+            session.client.gateways.saw_epoch(receipt.epoch);
+            let asked_in = session.client.gateways.epoch();
+            let change = || {
+                receipt =
+                    tree.top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
+                let retention = Retention {
+                    facts: facts.clone(),
+                    metadata: options.metadata.clone(),
+                    began: options.began.get().copied(),
+                    series: options.series.clone(),
+                    replaces: delete,
+                    lock: options.lock,
+                    ..Retention::of(receipt)
+                };
+                let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(self.upload));
+                Change { blocks, ..self.backup.sign(key, retention).into() }
+            };
+            match roots::write(session, key, change).await {
+                Ok(Some(root)) => return Ok(root),
+                Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
+                // The backup is small, so it starts again, in the present epoch.
+                Err(Error::Refused(api::Error::Expired)) if carried.is_some() => {
+                    return session.hello().await.and(Err(Error::EXPIRED));
+                }
+                // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
+                // has been renewed meanwhile, only the request has expired.
+                Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
+                Err(lost @ Error::Refused(api::Error::Lost(_))) => return Err(lost),
+                Err(error) if error.is_expired() => self.upload.receipts.discard(&[receipt]),
+                Err(error) => return Err(error),
+            }
+            receipt = tree.receipt().await?;
+        }
+        Err(Error::EXPIRED)
+    }
+
+    /// Call this after the stream has ended, since only then is it known what it held.
+    fn facts(&self, bytes: u64) -> Facts {
+        let Backup { session, options, .. } = self.backup;
+        let PutOptions { kind, progress, uptime, .. } = options;
+        let completeness =
+            if progress.has_omissions.load(Relaxed) { Completeness::Incomplete } else { Completeness::Complete };
+        let has_files = (*kind == Kind::Directory).then(|| !progress.has_no_files.load(Relaxed));
+        let epoch = session.client.gateways.epoch();
+        let order = uptime.map(|read| read());
+        let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
+        let new_percent = Some(progress.new_percent_of(bytes).min(100));
+        let has_no_mounts = progress.has_no_mounts.load(Relaxed);
+        let hash = |name: &Vec<u8>| self.upload.sealer.name(name).0.last_chunk().copied();
+        Facts {
+            missing_mounts: progress.missing_mounts.lock().iter().filter_map(hash).map(u64::from_le_bytes).collect(),
+            completeness,
+            has_files,
+            has_no_mounts,
+            has_no_dead_bytes: progress.has_no_dead_bytes.load(Relaxed),
+            place: options.place,
+            mount_above: progress.mount_above.load(Relaxed),
+            order,
+            new_percent,
+            doubt: *progress.doubt.lock(),
+            ..Facts::of(*kind)
+        }
+    }
+
+    /// The versions that this put replaces. Fails for an empty stream that `refuse_empty` forbids.
+    async fn older_versions(&self, facts: &Facts, bytes: u64) -> Result<Option<Deletion>> {
+        let Backup { session, key, options, .. } = self.backup;
+        // A directory's source refuses by itself, since only it knows whether content is lacking.
+        if options.replace && facts.completeness == Completeness::Incomplete && facts.kind != Kind::Directory {
+            return Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted"));
+        }
+        let (replace, is_suspect) = (options.replace && facts.is_sound(), options.refuse_empty && bytes == 0);
+        let newest = if replace || is_suspect { roots::newest_own(session, key).await? } else { None };
+        if is_suspect && newest.as_ref().is_none_or(|root| root.bytes > 0 || root.is_delete_marker()) {
+            let why = "the input is empty, so nothing is stored or deleted; if that is meant, pass --allow-empty";
+            return Err(invalid(why));
+        }
+        match newest {
+            Some(newest) if replace => Ok(self.last_to_replace(newest).boxed().await?.map(Deletion::Through)),
+            _ => Ok(None),
+        }
+    }
+
+    /// A backup that began after this one has newer data, though it ended first. A date in the future tells nothing.
+    async fn last_to_replace(&self, newest: Root) -> Result<Option<api::Version>> {
+        let Backup { session, key, options, .. } = self.backup;
+        let Some(started) = options.started else { return Ok(Some(newest.version)) };
+        // `began` is late after an outage, and `started` leaves out the time for which the machine slept.
+        let (client, running_ms) = (&session.client, started.elapsed().as_millis() as u64);
+        let now_ms = client.time_ms(key).await?;
+        let began_ms = options.began.get().map_or(now_ms, |began| began.time_ms);
+        let meanwhile = began_ms.min(now_ms.saturating_sub(running_ms)) + 1..=now_ms;
+        if newest.time_ms < *meanwhile.start() {
+            return Ok(Some(newest.version));
+        }
+        let mut versions: Vec<Root> = client.list_one(key, true).try_collect().await?;
+        versions.retain(|root| root.domain == newest.domain && root.version <= newest.version);
+        Ok(versions.iter().take_while(|root| !meanwhile.contains(&root.began_ms)).last().map(|root| root.version))
+    }
+}

@@ -1,0 +1,222 @@
+//! The third stage: settles which block holds each leaf. It is one that the base has, a delta, or the leaf in its whole form.
+//!
+//! Content ends here. What this stage passes on has no room for any data but a [`Payload`].
+//!
+//! A stream's data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are
+//! then queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
+
+mod deltas;
+mod proven;
+mod reread;
+mod seal;
+mod trace;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use futures::future::join_all;
+use gridvault_api::Answer;
+use gridvault_block::{Address, Child, Home};
+use tokio::sync::OwnedSemaphorePermit;
+
+pub(crate) use self::seal::seal;
+use self::{
+    deltas::Deltas,
+    proven::Proven,
+    reread::{Freed, store_freed},
+};
+use crate::{
+    Result,
+    put::{
+        base::{Matched, Segment, Twin},
+        recall::notebook::{Notebook, Settled},
+        scan::{
+            leaf::{Block, Body, Leaf, stream_bytes},
+            source::Reread,
+        },
+    },
+    sealer::{LeafId, Payload},
+    upload::{BlockRef, PERMIT_BYTES, Upload},
+};
+
+/// A leaf or a stored subtree whose hash is final.
+pub(crate) struct Encoded {
+    /// For its parent's list.
+    pub id: Option<LeafId>,
+    pub child: Child,
+    pub block_ref: BlockRef,
+    /// `None` if the block is stored, or an earlier leaf is the same.
+    pub payload: Option<Payload>,
+    pub standing: Standing,
+    /// It is one of the [`own_changes`].
+    pub is_own: bool,
+    /// On the last leaf of a segment that the base has, but has given no receipt for.
+    pub twin: Option<Twin>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// The block has a receipt from the base, or is a delta that has just been written.
+    Proven,
+    /// An earlier backup has the block at this address.
+    Fixed,
+    /// The block is at the home of its own hash, and may go to any other.
+    Movable,
+}
+
+/// Consecutive children of the tree's lowest pointer blocks, or subtrees that are already stored, with their share of
+/// the window.
+pub(crate) struct Run {
+    pub blocks: Vec<Encoded>,
+    pub share: OwnedSemaphorePermit,
+    /// Where the backup's latest deltas have gone.
+    pub home_of_deltas: Option<Home>,
+}
+
+/// Several batches use it at once.
+pub(crate) struct Encoder<'a> {
+    upload: &'a Upload<'a>,
+    notebook: Option<&'a Notebook>,
+    deltas: Deltas<'a>,
+    reread: Option<Reread<'a>>,
+}
+
+impl<'a> Encoder<'a> {
+    /// Without a `notebook` no leaf has a note, and so none becomes a delta.
+    pub fn new(upload: &'a Upload<'a>, notebook: Option<&'a Notebook>, reread: Option<Reread<'a>>) -> Self {
+        Self { upload, notebook, deltas: Deltas::new(upload, notebook.is_some_and(|it| it.base_has_deltas)), reread }
+    }
+
+    pub fn expects_deltas(&self) -> Arc<AtomicBool> {
+        self.deltas.are_expected.clone()
+    }
+
+    /// Returns the batch's blocks, and the entries that the notebook is to remember for them.
+    pub async fn encode(&self, mut batch: Matched) -> Result<(Run, Vec<Settled>)> {
+        let (upload, mut proven) = (self.upload, Proven::default());
+        for proof in std::mem::take(&mut batch.proofs) {
+            proven.add(proof.derive(upload).await?);
+        }
+        let _renewed = self.deltas.write(&mut batch, &mut proven).await?;
+        self.query_deltas(&mut batch, &mut proven).await?;
+        let unproven = batch.segments.iter_mut().filter(|segment| proven.twin_of(segment).is_none());
+        self.seal_all(Vec::from_iter(unproven), |block| proven.has(block)).await;
+
+        let own = own_changes(batch.leaves());
+        let settle = |leaf: &mut Leaf| Some(self.notebook?.settle(*leaf.note.take()?, leaf.child()?, !leaf.is_found()));
+        let settled = Vec::from_iter(batch.leaves_mut().filter_map(settle));
+        let (mut blocks, freed) = self.blocks_of(batch.segments, batch.offset, &proven);
+        blocks.iter_mut().for_each(|block| block.is_own = own.contains(&block.child.address));
+
+        let receipts = Vec::from_iter(blocks.iter().filter_map(|block| proven.get(&block.child.address)));
+        upload.progress.done.add(receipts.iter().map(|receipt| receipt.subtree.bytes).sum());
+        upload.receipts.record(receipts);
+        if let Some(reread) = self.reread {
+            store_freed(upload, reread, &freed).await?;
+        }
+        let permits = |block: &Encoded| 1 + block.payload.as_ref().map_or(0, Payload::held_bytes) / PERMIT_BYTES;
+        let mut share = batch.share;
+        drop(share.split(share.num_permits().saturating_sub(blocks.iter().map(permits).sum())));
+        Ok((Run { blocks, share, home_of_deltas: self.deltas.home() }, settled))
+    }
+
+    /// Whether the base has the leaf as a delta. Sealing it would give its whole form, which the grid does not have.
+    pub fn is_an_unchanged_delta(&self, leaf: &Leaf) -> bool {
+        // The cache knows that too, which helps if the base's pointer block is out of reach.
+        let is_in_base = leaf.is_found() || self.notebook.is_some_and(|notebook| notebook.is_current);
+        matches!(leaf.body, Body::Content(_)) && leaf.subtree().height.has_deltas() && is_in_base
+    }
+
+    /// [Seals](seal) the leaves of the `segments`, except those whose blocks need not be sent since they `are_stored`.
+    pub async fn seal_all(&self, segments: Vec<&mut Segment>, are_stored: impl Fn(&Address) -> bool + Sync) {
+        let is_due = |leaf: &&mut Leaf| leaf.child().is_none_or(|child| !are_stored(&child.address));
+        let due = segments.into_iter().map(|segment| Vec::from_iter(segment.leaves.iter_mut().filter(is_due)));
+        join_all(Vec::from_iter(due.map(|leaves| seal(self.upload, leaves)))).await;
+    }
+
+    /// Asks for the unchanged deltas that are not `proven`, as while a supernode fails roll calls. The gateway then gives a
+    /// hit only on a delta whose bases it has checked too (R10).
+    async fn query_deltas(&self, batch: &mut Matched, proven: &mut Proven) -> Result<()> {
+        let unproven = batch.segments.iter().filter(|segment| proven.twin_of(segment).is_none());
+        let deltas = unproven.flat_map(|segment| &segment.leaves).filter(|leaf| self.is_an_unchanged_delta(leaf));
+        let mut asked = BTreeSet::from_iter(deltas.filter_map(Leaf::child).map(|delta| delta.address));
+        asked.retain(|delta| !proven.has(delta) && !self.upload.detour.avoids(delta));
+        let answers = self.upload.probe(&Vec::from_iter(asked)).await?;
+        proven.add(answers.values().filter_map(Answer::receipt).copied());
+        for leaf in batch.leaves_mut() {
+            if let Block::Named(child) = leaf.block
+                && let Some(Answer::Stored(_)) = answers.get(&child.address)
+            {
+                leaf.block = Block::Found(child);
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops all data that need not be sent. Also returns the freed leaves that are not `proven`.
+    fn blocks_of(&self, segments: Vec<Segment>, mut offset: u64, proven: &Proven) -> (Vec<Encoded>, Vec<Freed>) {
+        let block_ref = |child: Child| self.upload.receipts.block_ref(child.address);
+        let encoded = |id, child, payload, standing| Encoded {
+            id,
+            child,
+            block_ref: block_ref(child),
+            payload,
+            standing,
+            is_own: false,
+            twin: None,
+        };
+        let (mut blocks, mut freed) = (Vec::new(), Vec::new());
+        for segment in segments {
+            if let Some(pointer) = proven.twin_of(&segment) {
+                offset = offset.saturating_add(stream_bytes(&segment.leaves));
+                blocks.push(encoded(None, pointer, None, Standing::Proven));
+                continue;
+            }
+            // A leaf that a splice has taken from a part has no data, so it must stay where it is stored.
+            let new = segment.leaves.iter().filter(|leaf| !leaf.is_found() && leaf.body.payload().is_some());
+            let movable = BTreeSet::from_iter(new.filter_map(Leaf::child).map(|child| child.address));
+            for leaf in segment.leaves {
+                let child = leaf.child().expect("a leaf that has not become a delta has been sealed");
+                let standing = match child.address {
+                    address if proven.has(&address) => Standing::Proven,
+                    address if movable.contains(&address) => Standing::Movable,
+                    _ => Standing::Fixed,
+                };
+                let mut payload = None;
+                match leaf.body {
+                    Body::Payload(own) if standing != Standing::Proven => payload = Some(own),
+                    Body::Freed if standing == Standing::Fixed => {
+                        freed.push(Freed { child, block_ref: block_ref(child), offset });
+                    }
+                    _ => {}
+                }
+                // A few new leaves must not keep the source's large buffers alive while they wait for more.
+                payload.iter_mut().filter(|_| !proven.is_empty()).for_each(Payload::detach);
+                blocks.push(encoded(leaf.id, child, payload, standing));
+                offset = offset.saturating_add(child.subtree.bytes);
+            }
+            blocks.last_mut().into_iter().for_each(|last| last.twin = segment.twin);
+        }
+        (blocks, freed)
+    }
+}
+
+/// The new ones among consecutive `leaves` that no other client is likely to have: this series of backups wrote the leaves on both
+/// sides of them, and most of the others. A clone has found most of its leaves stored, and so has no such changes.
+fn own_changes<'l>(leaves: impl Iterator<Item = &'l Leaf>) -> BTreeSet<Address> {
+    let (mut own, mut run, mut follows_own, mut majority) = (BTreeSet::new(), Vec::new(), true, 0i64);
+    for leaf in leaves.filter(|leaf| leaf.subtree().height.is_leaf()) {
+        if !leaf.is_found() {
+            run.extend(leaf.child().map(|child| child.address));
+            continue;
+        }
+        let is_own = leaf.note.as_ref().is_some_and(|note| note.is_private());
+        own.extend(run.drain(..).filter(|_| follows_own && is_own));
+        follows_own = is_own;
+        majority += if is_own { 1 } else { -i64::from(leaf.note.is_some()) };
+    }
+    own.extend(run.into_iter().filter(|_| follows_own));
+    if majority > 0 { own } else { BTreeSet::new() }
+}

@@ -1,0 +1,345 @@
+//! Chooses the homes of new leaves under grouped placement.
+//!
+//! Neighbouring leaves that share a home are written, and later read, in one call. But a leaf that is not at the home
+//! of its own hash is hard for another client to find, and may be stored twice. So only data that seems to be this
+//! client's own is grouped, and shared data goes by its own hash, where everyone looks:
+//!
+//! 1. A wave's new leaves are cut into *bundles*, by the rule that ends a segment.
+//! 2. Each bundle's least hash, its *head*, is announced at its own home. The wave's next least hashes are *probed*:
+//!    the grid is asked for them at their own homes too, since they may be the heads of other clients' bundles.
+//! 3. The homes of the hits are asked for all the wave's leaves, and so are the homes that had some of the last wave.
+//! 4. Data that lies near a leaf that was found is probably shared too. Its leaves *spill*: they go by their own hash.
+//!    In a short stream, or if another client has announced a head, a leaf at its own bundle's home makes none spill.
+//! 5. The rest of each bundle goes to the home of its head.
+//!
+//! A few new leaves are most likely an update that other machines have too, so they go by their own hashes. They make a
+//! bundle only if they are all of a small stream, or the own changes of a short one.
+//!
+//! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
+//! nothing, as a database's do, the stream counts as *private*, only its heads are asked for, and its bundles end by
+//! their bytes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::zip,
+};
+
+use futures::future::try_join;
+use gridvault_api::Answer;
+use gridvault_block::{Address, ContentHash, Height, Home, Receipt};
+
+use super::placed::{Lookup, Placed};
+use crate::{
+    Chunking, Result,
+    chunking::is_run_of_one_byte,
+    put::encode::{Encoded, Standing},
+    upload::{NewLeaf, Upload},
+};
+
+/// A wave probes one leaf in this many, up to [`MAX_PROBES`].
+const LEAVES_PER_PROBE: usize = 4;
+const MAX_PROBES: usize = 16;
+/// A small stream may have no base. It probes at least this many, to find the head of its last version.
+const PROBES_IF_SMALL: usize = 3;
+/// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
+const PRIVATE_AFTER: usize = 2;
+/// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 8 MiB.
+const SEGMENTS_IN_BUNDLE: u64 = 2;
+/// Changes are sparse if fewer than one leaf in this many is new.
+const SPARSE: u64 = 32;
+/// A stream is short up to this many segments, which is 32 MiB. The first of several clones takes all updates for its own, and
+/// they are then stored twice. Only a short stream's are so few that the writes saved are worth that.
+const SHORT_SEGMENTS: u64 = 8;
+/// A leaf spills if one that was found is within this many segments of it in the stream, which is 12 MiB.
+const SPILL_DISTANCE: u64 = 3;
+/// But within no more than about `1 / N` of the stream so far, or one shared leaf would scatter all of a short one.
+const SPILL_SHARE: u64 = 8;
+/// A bundle tries this many leaves as its head, if their homes are stalled.
+const MAX_HEADS: usize = 4;
+/// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
+const RECENT_LEAVES: usize = 1 << 15;
+
+pub(super) struct Homes<'a> {
+    upload: &'a Upload<'a>,
+    is_small: bool,
+    /// The homes of the stream's latest leaves by short hash, in two generations. A leaf that comes again goes where it
+    /// went before.
+    recent: [BTreeMap<u64, Home>; 2],
+    /// The homes in which leaves of the last wave were found. A stored bundle often runs on into the next wave.
+    followed: BTreeSet<Home>,
+    /// How many leaves have been bundled since the last sign of shared data.
+    unshared_leaves: usize,
+    /// The home for new pointer blocks over bundles, and how many more it takes.
+    for_pointers: Option<(Home, usize)>,
+    last_bundle: Option<Home>,
+    /// The stream's length, up to the end of the present wave.
+    stream_bytes: u64,
+}
+
+/// A leaf that needs a home.
+struct Homeless {
+    /// Its address at the home of its own hash.
+    own: Address,
+    /// Where it begins in the wave.
+    offset: u64,
+    bytes: u64,
+    is_own: bool,
+}
+
+type Answers = BTreeMap<Address, Answer>;
+type Choices = BTreeMap<ContentHash, (Home, Lookup)>;
+
+impl<'a> Homes<'a> {
+    pub fn new(upload: &'a Upload<'a>, is_small: bool) -> Self {
+        Self {
+            upload,
+            is_small,
+            recent: Default::default(),
+            followed: BTreeSet::new(),
+            unshared_leaves: 0,
+            for_pointers: None,
+            last_bundle: None,
+            stream_bytes: 0,
+        }
+    }
+
+    /// Chooses a home for each of a wave's leaves that has none.
+    pub async fn place(&mut self, mut blocks: Vec<Encoded>, is_last: bool) -> Result<Vec<Placed>> {
+        self.stream_bytes = blocks.iter().map(|it| it.child.subtree.bytes).fold(self.stream_bytes, u64::saturating_add);
+        let is_short = is_last && self.is_short_so_far();
+        if is_short {
+            // So that it is cut as by a client that has found the rest stored.
+            self.unshared_leaves = 0;
+        }
+        blocks.iter_mut().for_each(|block| block.is_own &= is_short);
+        let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
+        for Encoded { child, payload, standing, is_own, .. } in &blocks {
+            if *standing == Standing::Movable
+                && let Some(payload) = payload
+                && payload.plain().is_none_or(|data| !is_run_of_one_byte(data))
+                && self.recent_home(child.address).is_none()
+                && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
+            {
+                leaves.push(Homeless {
+                    own: child.address,
+                    offset,
+                    bytes: payload.held_bytes() as u64,
+                    is_own: *is_own,
+                });
+            }
+            offset = offset.saturating_add(child.subtree.bytes);
+        }
+        let (fewest, mut hits) = (fewest_to_bundle(self.chunking(), offset), Vec::new());
+        let is_small_and_new = self.is_small && blocks.iter().all(|leaf| leaf.standing == Standing::Movable);
+        if leaves.len() < fewest && !is_small_and_new {
+            leaves.retain(|leaf| leaf.is_own);
+        }
+        if leaves.len() > 1 {
+            hits = self.bundle(&blocks, &leaves, fewest, &mut chosen).await?;
+        }
+
+        let place = |block: Encoded| {
+            if block.standing != Standing::Movable {
+                return Placed::staying(block);
+            }
+            let own = block.child.address;
+            let repeated = || (self.recent_home(own).unwrap_or(own.home()), Lookup::Due);
+            let (home, lookup) = chosen.get(&own.hash()).copied().unwrap_or_else(repeated);
+            Placed::moved(block, home, lookup)
+        };
+        let placed = blocks.into_iter().map(place).collect();
+        self.upload.receipts.record(hits);
+        if self.recent[0].len() >= RECENT_LEAVES {
+            self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
+        }
+        self.recent[0].extend(chosen.iter().map(|(hash, (home, _))| (hash.short(), *home)));
+        Ok(placed)
+    }
+
+    /// The home of a new pointer block, if it is not to go by its own hash. One over this client's own leaves
+    /// joins its neighbours, so that the next backup reads them in one call. A small stream could not find it there again.
+    pub fn for_pointer(&mut self, children: &[Placed]) -> Option<Home> {
+        let is_delta = |height: Height| height.is_leaf() && height.has_deltas();
+        let is_own = |it: &&Placed| it.is_own || it.lookup == Lookup::Bundled || is_delta(it.child.subtree.height);
+        let own = children.iter().find(is_own).filter(|_| !self.is_small).map(|it| it.child.address.home());
+        let fresh = (own.or_else(|| self.for_regrouped(children))?, self.chunking().mean_children());
+        let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
+        self.for_pointers = Some((home, room - 1));
+        Some(home)
+    }
+
+    /// A change can move the end of a segment, so that the next one has only leaves of the base and yet is new. What is written
+    /// for it in a private stream is this client's own too, and goes with the last bundle.
+    pub fn for_regrouped(&self, children: &[Placed]) -> Option<Home> {
+        let is_of_base = |it: &Placed| it.lookup == Lookup::InBase && it.child.subtree.height.is_leaf();
+        self.last_bundle.filter(|_| self.is_private() && children.iter().all(is_of_base))
+    }
+
+    fn recent_home(&self, address: Address) -> Option<Home> {
+        self.recent.iter().find_map(|generation| generation.get(&address.hash().short())).copied()
+    }
+
+    fn chunking(&self) -> Chunking {
+        self.upload.client().options.chunking
+    }
+
+    fn is_short_so_far(&self) -> bool {
+        self.stream_bytes <= SHORT_SEGMENTS * self.chunking().mean_segment_bytes()
+    }
+
+    fn is_private(&self) -> bool {
+        self.unshared_leaves >= PRIVATE_AFTER * self.chunking().mean_children()
+    }
+
+    /// Takes the five steps, and notes in `chosen` where each leaf goes. Returns the receipts of those that were found.
+    async fn bundle(
+        &mut self,
+        blocks: &[Encoded],
+        leaves: &[Homeless],
+        fewest: usize,
+        chosen: &mut Choices,
+    ) -> Result<Vec<Receipt>> {
+        let mut answers = Answers::new();
+        let (bundles, heads) = loop {
+            let bundles = self.cut_into_bundles(leaves);
+            let (heads, probed) = try_join(self.announce_heads(&bundles, &mut answers), self.probe(&bundles)).await?;
+            answers = probed.into_iter().chain(answers).collect();
+            if !self.is_private() || answers.values().all(|it| matches!(it, Answer::Missing | Answer::Stalled)) {
+                break (bundles, heads);
+            }
+            // Another client has this data after all, and may have cut it by its content.
+            self.unshared_leaves = 0;
+        };
+        // A small stream waits for nobody. Another client with the same data chooses the same home.
+        answers.retain(|_, answer| !self.is_small || *answer != Answer::Expected);
+        let mut hits = self.follow(leaves, answers.values().filter_map(Answer::receipt).copied().collect()).await?;
+        let (expected, missing) =
+            (unfound(&answers, Answer::Expected, &hits), unfound(&answers, Answer::Missing, &hits));
+        if !expected.is_empty() {
+            // Another client is about to write the same data. It may in turn be waiting for this one's heads.
+            self.write_now(blocks, |leaf| heads.contains(leaf) && missing.contains(leaf)).await?;
+            let arrived = self.upload.wait_for_others(&expected).await?;
+            hits.extend(self.follow(leaves, arrived).await?);
+        }
+        let is_bundled = |hit: &Address| chosen.get(&hit.hash()).is_some_and(|(own, _)| *own != hit.home());
+        self.followed = hits.iter().map(|hit| hit.address).filter(is_bundled).map(|hit| hit.home()).collect();
+
+        let mut shared = BTreeSet::from_iter(hits.iter().map(|hit| &hit.address).chain(&expected).map(Address::hash));
+        self.unshared_leaves = if shared.is_empty() { self.unshared_leaves + leaves.len() } else { 0 };
+        chosen.extend(missing.iter().map(|leaf| (leaf.hash(), (leaf.home(), Lookup::Missing))));
+        let distance = (SPILL_DISTANCE * self.chunking().mean_segment_bytes()).min(self.stream_bytes / SPILL_SHARE);
+        // Another client with the same data may be writing these very bundles. To spill beside them would store leaves twice.
+        let seen = BTreeSet::from_iter(hits.iter().map(|hit| hit.address).chain(expected.iter().copied()));
+        let may_have_a_twin = self.is_short_so_far() || heads.iter().any(|head| expected.contains(head));
+        for (bundle, head) in zip(&bundles, &heads).filter(|_| may_have_a_twin) {
+            for leaf in bundle.iter().filter(|leaf| seen.contains(&leaf.own.at(head.home()))) {
+                shared.remove(&leaf.own.hash());
+            }
+        }
+        let is_far = far_from(distance, leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
+        if shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest {
+            self.last_bundle = heads.last().map(Address::home);
+            for (bundle, head) in bundles.iter().zip(heads) {
+                let far = bundle.iter().filter(&is_far);
+                chosen.extend(far.map(|leaf| (leaf.own.hash(), (head.home(), Lookup::Bundled))));
+            }
+        }
+        chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
+        Ok(hits)
+    }
+
+    fn cut_into_bundles<'l>(&self, leaves: &'l [Homeless]) -> Vec<&'l [Homeless]> {
+        // Nobody else cuts a private stream, so its bundles can be as few and as large as writes allow.
+        let total: u64 = leaves.iter().map(|leaf| leaf.bytes).sum();
+        let segment = self.chunking().mean_segment_bytes();
+        let most = self.upload.writer.data_in_a_write().clamp(segment / 2, SEGMENTS_IN_BUNDLE * segment);
+        let enough = total.div_ceil(total.div_ceil(most).max(1));
+        let (mut bundles, mut start, mut bytes) = (Vec::new(), 0, 0);
+        for (end, leaf) in (1..).zip(leaves) {
+            bytes += leaf.bytes;
+            let is_full = match self.is_private() {
+                true => bytes >= enough,
+                false => !self.is_small && self.chunking().ends_pointer(end - start, leaf.own.hash()),
+            };
+            if is_full || end == leaves.len() {
+                bundles.push(&leaves[start..end]);
+                (start, bytes) = (end, 0);
+            }
+        }
+        bundles
+    }
+
+    /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads.
+    async fn announce_heads(&self, bundles: &[&[Homeless]], answers: &mut Answers) -> Result<Vec<Address>> {
+        let bundles = Vec::from_iter(bundles.iter().copied().map(by_hash));
+        loop {
+            let is_usable = |leaf: &&Address| answers.get(*leaf) != Some(&Answer::Stalled);
+            let head = |leaves: &Vec<Address>| *leaves.iter().take(MAX_HEADS).find(is_usable).unwrap_or(&leaves[0]);
+            let heads = Vec::from_iter(bundles.iter().map(head));
+            let unasked = Vec::from_iter(heads.iter().filter(|head| !answers.contains_key(head)).copied());
+            if unasked.is_empty() {
+                return Ok(heads);
+            }
+            answers.extend(self.upload.announce(&unasked).await?);
+        }
+    }
+
+    /// Asks for the least hashes after the bundles' own. They may go to other homes, so no client is to wait for them.
+    async fn probe(&self, bundles: &[&[Homeless]]) -> Result<Answers> {
+        if self.is_private() {
+            return Ok(Answers::new());
+        }
+        let mut probes = Vec::from_iter(bundles.iter().flat_map(|bundle| by_hash(bundle).split_off(1)));
+        probes.sort_unstable_by_key(Address::hash);
+        let fewest = if self.is_small { PROBES_IF_SMALL } else { 0 };
+        probes.truncate((probes.len() / LEAVES_PER_PROBE).clamp(fewest, MAX_PROBES));
+        self.upload.probe(&probes).await
+    }
+
+    /// Asks the homes of `hits`, and those followed from the last wave, for the other `leaves`. Returns all the hits.
+    async fn follow(&mut self, leaves: &[Homeless], mut hits: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let found: BTreeSet<_> = hits.iter().map(|hit| hit.address).collect();
+        let homes: BTreeSet<_> = found.iter().map(Address::home).chain(std::mem::take(&mut self.followed)).collect();
+        let others = || leaves.iter().filter(|leaf| !found.contains(&leaf.own));
+        let guesses: Vec<_> = homes.iter().flat_map(|home| others().map(|leaf| leaf.own.at(*home))).collect();
+        hits.extend(self.upload.query(&guesses).await?);
+        Ok(hits)
+    }
+
+    /// Writes some of the wave's leaves at their own homes, ahead of the rest.
+    async fn write_now(&self, blocks: &[Encoded], is_chosen: impl Fn(&Address) -> bool) -> Result<()> {
+        let claim = |leaf: &Encoded| {
+            let payload = leaf.payload.clone().filter(|_| is_chosen(&leaf.child.address) && leaf.block_ref.claim())?;
+            Some(NewLeaf::at(leaf.child.address, payload))
+        };
+        self.upload.writer.write_leaves(blocks.iter().filter_map(claim).collect()).await
+    }
+}
+
+/// So many new leaves are bundled, whoever's they seem, in a wave which spans this many bytes: 16 to 64.
+fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
+    let mean = chunking.mean_children() as u64;
+    (wave_bytes / chunking.mean_leaf_bytes() as u64 / SPARSE).clamp((mean / 4).max(2), mean) as usize
+}
+
+/// The leaves that got this `answer` at their own homes, and were found at no other.
+fn unfound(answers: &Answers, answer: Answer, hits: &[Receipt]) -> Vec<Address> {
+    let found: BTreeSet<_> = hits.iter().map(|hit| hit.address.hash()).collect();
+    answers.iter().filter(|(leaf, it)| **it == answer && !found.contains(&leaf.hash())).map(|it| *it.0).collect()
+}
+
+/// Returns a test of whether a leaf lies too far from all the `shared` ones to spill.
+fn far_from<'l>(distance: u64, shared: impl Iterator<Item = &'l Homeless>) -> impl Fn(&&Homeless) -> bool {
+    let offsets = BTreeSet::from_iter(shared.map(|leaf| leaf.offset));
+    move |leaf| {
+        offsets.range(leaf.offset.saturating_sub(distance)..=leaf.offset.saturating_add(distance)).next().is_none()
+    }
+}
+
+/// A bundle's addresses, the least hash first. A hash leaves out the bytes that give the home, so the first homes are
+/// as uniform as any.
+fn by_hash(bundle: &[Homeless]) -> Vec<Address> {
+    let mut sorted = Vec::from_iter(bundle.iter().map(|leaf| leaf.own));
+    sorted.sort_unstable_by_key(Address::hash);
+    sorted
+}

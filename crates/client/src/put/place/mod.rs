@@ -1,0 +1,85 @@
+//! The fourth stage: gives each block its home, and so its address.
+//!
+//! `waves` gathers the blocks that are placed together, and `homes` bundles the new ones. No block goes to a supernode that
+//! is down.
+
+mod homes;
+pub(crate) mod placed;
+pub(crate) mod waves;
+
+use gridvault_api::Placement;
+use gridvault_block::{Child, Home, Subtree};
+
+use self::{
+    homes::Homes,
+    placed::{Lookup, Placed, move_to},
+};
+use crate::{
+    Result,
+    put::encode::{Encoded, Standing},
+    sealer::{Made, Payload},
+    upload::Upload,
+};
+
+pub(crate) struct Placer<'a> {
+    upload: &'a Upload<'a>,
+    /// `None` under exact placement.
+    homes: Option<Homes<'a>>,
+    home_of_deltas: Option<Home>,
+}
+
+impl<'a> Placer<'a> {
+    pub fn new(upload: &'a Upload<'a>, placement: Placement, is_small: bool) -> Self {
+        let homes = (placement == Placement::Grouped).then(|| Homes::new(upload, is_small));
+        Self { upload, homes, home_of_deltas: None }
+    }
+
+    /// Places the blocks of a wave, which may be the stream's last.
+    pub async fn wave(
+        &mut self,
+        mut blocks: Vec<Encoded>,
+        home_of_deltas: Option<Home>,
+        is_last: bool,
+    ) -> Result<Vec<Placed>> {
+        self.home_of_deltas = home_of_deltas.or(self.home_of_deltas);
+        for block in blocks.iter_mut().filter(|block| block.standing != Standing::Proven) {
+            move_to(block, self.upload.detour.around(block.child.address).home());
+        }
+        match &mut self.homes {
+            Some(homes) => homes.place(blocks, is_last).await,
+            None => Ok(blocks.into_iter().map(Placed::staying).collect()),
+        }
+    }
+
+    /// For a leaf that belongs to no wave.
+    pub fn lone_leaf(&self, Made { child, payload }: Made) -> Placed {
+        self.at(child, child.address.home(), Some(payload), Lookup::Due)
+    }
+
+    /// A list over this client's own leaves goes where those are being written, and so takes no write of its own. Any other
+    /// goes where the base has it, or else with its last leaf, where every client looks.
+    pub fn list(&self, Made { child, payload }: Made, leaves: &[Placed]) -> Option<Placed> {
+        let last = leaves.last()?;
+        let bundle = leaves.iter().rfind(|leaf| leaf.lookup == Lookup::Bundled).map(|leaf| leaf.child.address.home());
+        let deltas = self.home_of_deltas.filter(|_| leaves.iter().any(|leaf| leaf.child.subtree.height.has_deltas()));
+        let own = bundle.or(deltas).or_else(|| self.homes.as_ref()?.for_regrouped(leaves));
+        let (home, lookup) = match (last.twin.and_then(|twin| twin.list_home), own) {
+            (None, Some(own)) => (own, Lookup::Bundled),
+            (in_base, _) => (in_base.unwrap_or(last.child.address.home()), Lookup::Due),
+        };
+        Some(self.at(child, home, Some(payload), lookup))
+    }
+
+    /// A pointer block that the base has too goes where that has it.
+    pub fn pointer(&mut self, pointer: Child, children: &[Placed]) -> Placed {
+        let last_leaf = children.iter().rfind(|child| child.child.subtree != Subtree::LIST);
+        let in_base = last_leaf.and_then(|last| last.twin).map(|twin| twin.pointer.address.home());
+        let home = in_base.or_else(|| self.homes.as_mut()?.for_pointer(children));
+        self.at(pointer, home.unwrap_or(pointer.address.home()), None, Lookup::Due)
+    }
+
+    fn at(&self, child: Child, home: Home, payload: Option<Payload>, lookup: Lookup) -> Placed {
+        let address = self.upload.detour.around(child.address.at(home));
+        Placed::new(self.upload, Child { address, ..child }, payload, lookup)
+    }
+}

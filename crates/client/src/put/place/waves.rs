@@ -1,0 +1,88 @@
+//! Gathers runs into *waves*, whose new leaves are placed and sent together.
+//!
+//! What a batch takes over from the base holds no data and so little of the window, and a wave of a later night spans many
+//! batches.
+
+use std::time::Duration;
+
+use gridvault_api::Placement;
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{
+    Options,
+    put::{encode::Run, scan::batcher::LINGER},
+};
+
+/// A wave spans at most about this many segments, which is 128 MiB of the stream. Changes that are further apart have
+/// little to do with each other: in one bundle, the shared ones would be hidden among the client's own.
+const SEGMENTS_IN_WAVE: u64 = 32;
+
+/// Under grouped placement, a wave that is not full is sent only once its source has been idle for this long. Small waves
+/// find less of what other clients have stored, so a source that is merely slow must not make them.
+const IDLE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Waves {
+    runs: UnboundedReceiver<Run>,
+    options: Options,
+    placement: Placement,
+    /// Unfinished roots keep what the waves have stored.
+    is_resumable: bool,
+    is_first: bool,
+    /// How full the last wave was, if time cut it short. The next ends where that one would have. Otherwise all later
+    /// waves would shift, and another backup of the same data would miss each bundle's part before its head's wave.
+    filled: usize,
+}
+
+impl Waves {
+    pub fn new(runs: UnboundedReceiver<Run>, options: Options, placement: Placement, is_resumable: bool) -> Self {
+        Self { runs, options, placement, is_resumable, is_first: true, filled: 0 }
+    }
+
+    /// Returns the blocks of the next wave, and whether the stream ends with them.
+    pub async fn next(&mut self) -> (Option<Run>, bool) {
+        let Some(mut wave) = self.runs.recv().await else { return (None, true) };
+        let (options, is_first) = (self.options, std::mem::take(&mut self.is_first));
+        let (due, mut new, mut bytes) = (Instant::now() + LINGER, new_leaves(&wave), stream_bytes(&wave));
+        let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
+        let filled = std::mem::take(&mut self.filled);
+        while filled + wave.share.num_permits() < options.wave_permits() && bytes < longest {
+            let next = match self.placement {
+                Placement::Exact => timeout_at(due, self.runs.recv()).await,
+                // A crowd of slow sources would otherwise leave the grid idle for ten seconds, and then all send at once.
+                _ if is_first && new == wave.blocks.len() => timeout(LINGER, self.runs.recv()).await,
+                _ if new >= options.chunking.mean_children() => timeout(IDLE, self.runs.recv()).await,
+                _ if self.hides_deltas(&wave) => timeout(IDLE, self.runs.recv()).await,
+                // However long the source is idle, leaves wait until there are enough for a bundle.
+                _ => Ok(self.runs.recv().await),
+            };
+            let Ok(next) = next else {
+                self.filled = if self.placement == Placement::Grouped { filled + wave.share.num_permits() } else { 0 };
+                break;
+            };
+            let Some(run) = next else { return (Some(wave), true) };
+            new += new_leaves(&run);
+            bytes += stream_bytes(&run);
+            wave.blocks.extend(run.blocks);
+            wave.share.merge(run.share);
+            wave.home_of_deltas = run.home_of_deltas.or(wave.home_of_deltas);
+        }
+        (Some(wave), false)
+    }
+
+    /// Deltas are stored before their wave is passed on, and no unfinished root can keep them until then.
+    fn hides_deltas(&self, wave: &Run) -> bool {
+        let mut heights = wave.blocks.iter().map(|block| block.child.subtree.height);
+        self.is_resumable && wave.home_of_deltas.is_some() && heights.any(|it| it.is_leaf() && it.has_deltas())
+    }
+}
+
+fn stream_bytes(run: &Run) -> u64 {
+    run.blocks.iter().map(|block| block.child.subtree.bytes).sum()
+}
+
+fn new_leaves(run: &Run) -> usize {
+    run.blocks.iter().filter(|block| block.payload.is_some()).count()
+}

@@ -1,0 +1,10 @@
+//! The first stage: reads a source, cuts it into leaves, names them, and passes them on in batches.
+//!
+//! `source` reads a buffer at a time (a *portion*). `jobs` has a `scanner` cut and name the portions on several cores, which
+//! gives each a list of `leaf`. `batcher` groups those by the pointer block that they will share.
+
+pub(crate) mod batcher;
+pub(crate) mod jobs;
+pub(crate) mod leaf;
+pub(crate) mod scanner;
+pub(crate) mod source;

@@ -1,0 +1,239 @@
+//! Compresses the leaves that the grid lacks, and writes blocks.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
+use gridvault_block::{Address, Compressed, ContentHash, Home, Receipt};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{receipt_table::ReceiptTable, window::PERMIT_BYTES};
+use crate::{
+    Progress, Result,
+    pacing::{CALLS_AT_ONCE, Pacing},
+    progress::Counter,
+    sealer::Payload,
+    session::Session,
+};
+
+/// The data in one job of compression.
+const JOB_BYTES: usize = 2 << 20;
+/// The limit on memory for compressed blocks. They, and the messages that they are copied into, are in addition to the
+/// window.
+const MAX_COMPRESSED_BYTES: usize = 18 << 20;
+
+/// A leaf that the grid lacks.
+pub(crate) struct NewLeaf {
+    pub address: Address,
+    pub payload: Payload,
+    pub share: Option<OwnedSemaphorePermit>,
+}
+
+impl NewLeaf {
+    /// For a leaf that is outside the window.
+    pub fn at(address: Address, payload: Payload) -> Self {
+        Self { address, payload, share: None }
+    }
+}
+
+/// A block that is ready to be sent. It has no data but a [`Payload`].
+#[derive(Clone)]
+pub(crate) struct Outgoing(NewBlock);
+
+impl Outgoing {
+    /// A leaf, or with the receipts of its `bases` a delta. This may compress, and so belongs in a compute job.
+    pub fn leaf(address: Address, bases: Vec<Receipt>, payload: Payload) -> Self {
+        Self(NewBlock { address, children: bases, compressed: payload.compress() })
+    }
+
+    pub fn pointer(address: Address, children: Vec<Receipt>) -> Self {
+        Self(NewBlock { address, children, compressed: Compressed::new(&Bytes::new()) })
+    }
+
+    pub fn into_block(self) -> NewBlock {
+        self.0
+    }
+}
+
+/// Some leaves, and for each whether the backup has written it since it was first watched.
+pub(crate) type Watched = Mutex<BTreeMap<ContentHash, bool>>;
+
+pub(crate) struct Writer<'a> {
+    session: &'a Session,
+    receipts: Arc<ReceiptTable>,
+    progress: Arc<Progress>,
+    pace: Pace,
+    compressed_memory: Semaphore,
+    /// The turns that writes of leaves take while their size is limited by the link.
+    link_turns: Semaphore,
+    data_in_a_write: AtomicU64,
+    written_bytes: Counter,
+    pub watched: Arc<Watched>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(session: &'a Session, receipts: Arc<ReceiptTable>, progress: Arc<Progress>, pace: Pace) -> Self {
+        Self {
+            session,
+            receipts,
+            progress,
+            pace,
+            compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
+            link_turns: Semaphore::new(CALLS_AT_ONCE),
+            data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
+            written_bytes: Counter::default(),
+            watched: Arc::default(),
+        }
+    }
+
+    /// How much data fills a write, if it compresses as the last leaves did.
+    pub fn data_in_a_write(&self) -> u64 {
+        self.data_in_a_write.load(Relaxed)
+    }
+
+    /// What has been sent in the writes that the grid has acknowledged.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.get()
+    }
+
+    /// Writes each bundle by itself, so that it waits for no other supernode, and the other leaves together.
+    pub async fn write_leaves(&self, leaves: Vec<NewLeaf>) -> Result<()> {
+        self.progress.new.add(leaves.iter().map(|leaf| leaf.payload.stream_bytes()).sum());
+        leaves.iter().for_each(|leaf| _ = self.watched.lock().entry(leaf.address.hash()).and_modify(|it| *it = true));
+        let mut at_home = BTreeMap::<Home, usize>::new();
+        leaves.iter().for_each(|leaf| *at_home.entry(leaf.address.home()).or_default() += 1);
+        let mut bundles = BTreeMap::<Option<Home>, Vec<NewLeaf>>::new();
+        for leaf in leaves {
+            // Two leaves of a wave often share a home by chance, and three hardly ever.
+            bundles.entry(Some(leaf.address.home()).filter(|home| at_home[home] > 2)).or_default().push(leaf);
+        }
+        // Leaves that compress by half then fill one write.
+        let split =
+            |leaves| split_evenly(leaves, MAX_DECOMPRESSED_BYTES / 2, |leaf: &NewLeaf| leaf.payload.held_bytes());
+        try_join_all(bundles.into_values().flat_map(split).map(|part| self.compress_and_write(part))).await.map(drop)
+    }
+
+    async fn compress_and_write(&self, leaves: Vec<NewLeaf>) -> Result<()> {
+        let uncompressed_bytes = data_bytes(&leaves) as u64;
+        let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
+        let host = &self.session.client.host;
+        let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.payload.held_bytes()).into_iter();
+        let compress =
+            |leaves: Vec<NewLeaf>| host.compute(move || Vec::from_iter(leaves.into_iter().map(compress_leaf)));
+        let compressed = join_all(jobs.map(compress)).await;
+        let (blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
+        let compressed_bytes: usize = blocks.iter().map(|block| block.0.compressed.bytes.len()).sum();
+        // A little less, since a bundle that just misses would take two writes.
+        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
+        self.data_in_a_write.store(room * uncompressed_bytes / compressed_bytes.max(1) as u64, Relaxed);
+        let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
+        self.write_blocks(blocks).await
+    }
+
+    /// Writes blocks and records their receipts. If a child's receipt has expired, it is discarded and this fails.
+    pub async fn write_blocks(&self, blocks: Vec<Outgoing>) -> Result<()> {
+        let blocks = blocks.into_iter().map(Outgoing::into_block).collect();
+        let writes =
+            split_evenly(blocks, self.session.client.options.write_bytes.clamp(1, MAX_WRITE_BYTES), NewBlock::weight);
+        try_join_all(writes.into_iter().map(|blocks| self.write(blocks))).await.map(drop)
+    }
+
+    /// Writes blocks in one call, or in one after another if the link is too slow for that.
+    async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
+        let (client, mut turn) = (&self.session.client, None);
+        // Pointer blocks take no turn: they are small, and their children's receipts must be renewed while they wait.
+        let has_leaves = blocks.iter().any(|block| block.children.is_empty() || block.compressed.data_bytes > 0);
+        let must_take_turns = || has_leaves && client.writes.limit(client) < MAX_WRITE_BYTES;
+        while !blocks.is_empty() {
+            if turn.is_none() && must_take_turns() {
+                turn = self.link_turns.acquire().await.ok();
+            }
+            turn = turn.filter(|_| must_take_turns());
+            let (count, _) = Pacing::fitting(client.writes.limit(client), blocks.iter().map(NewBlock::weight));
+            let written =
+                write_some(self.session, &self.receipts, &mut blocks[..count], self.pace, &self.progress.sent);
+            let written = written.await?.len();
+            self.written_bytes.add(blocks.drain(..written).map(|block| block.weight() as u64).sum());
+        }
+        Ok(())
+    }
+}
+
+/// Writes as many of the blocks as the link takes in one call, and records and returns their receipts. If a child's
+/// receipt has expired, it is discarded and this fails.
+pub(crate) async fn write_some(
+    session: &Session,
+    table: &ReceiptTable,
+    blocks: &mut [NewBlock],
+    pace: Pace,
+    sent_bytes: &Counter,
+) -> Result<Vec<Receipt>> {
+    let pacing = &session.client.writes;
+    let writing = session.write(WriteIntent::of(&*blocks), |gateway| {
+        // Each attempt picks up renewed receipts, because retries may go on for longer than a receipt is valid.
+        blocks.iter_mut().for_each(|block| table.refresh(&mut block.children));
+        let (count, bytes) = pacing.next_call(&*gateway, blocks.iter().map(NewBlock::weight));
+        let blocks = blocks[..count].to_vec();
+        sent_bytes.add(bytes as u64);
+        let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
+        let sent = table.note_sent(blocks.iter().flat_map(|block| &block.children));
+        async move {
+            let _sent = sent;
+            let receipts = pacing.measure(&*gateway, bytes, gateway.write(blocks, pace)).await?;
+            // Other tasks wait for the receipts of exactly these blocks, and would hang if they never came.
+            match receipts.iter().map(|receipt| receipt.address).eq(addresses) {
+                true => Ok(receipts),
+                false => Err(api::Error::Unavailable("the gateway's receipts are for other blocks".into())),
+            }
+        }
+    });
+    let written = writing.await.inspect(|receipts| table.record(receipts.iter().copied()));
+    if written.as_ref().is_err_and(|error| error.is_expired()) {
+        // The grid does not say which receipt has expired, but those of the oldest epoch surely have.
+        let mut children: Vec<_> = blocks.iter().flat_map(|block| &block.children).copied().collect();
+        let oldest = children.iter().map(|child| child.epoch).min();
+        children.retain(|child| Some(child.epoch) == oldest);
+        table.discard(&children);
+    }
+    written
+}
+
+fn data_bytes(leaves: &[NewLeaf]) -> usize {
+    leaves.iter().map(|leaf| leaf.payload.held_bytes()).sum()
+}
+
+/// Divides `items` into few groups of about the same weight, none over `limit` unless one item is.
+fn split_evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let total: usize = items.iter().map(&weight).sum();
+    let enough = total.div_ceil(total.div_ceil(limit).max(1));
+    let (mut groups, mut filled) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let more = weight(&item);
+        match groups.last_mut() {
+            Some(group) if filled < enough && filled + more <= limit && group.len() < MAX_ADDRESSES => {
+                group.push(item);
+                filled += more;
+            }
+            _ => {
+                groups.push(vec![item]);
+                filled = more;
+            }
+        }
+    }
+    groups
+}
+
+/// Returns the leaf as it is sent, and as much of its share of the window as it still needs.
+fn compress_leaf(NewLeaf { address, payload, share }: NewLeaf) -> (Outgoing, Option<OwnedSemaphorePermit>) {
+    let block = Outgoing::leaf(address, Vec::new(), payload);
+    let permits = block.0.compressed.bytes.len() / PERMIT_BYTES;
+    (block, share.and_then(|mut share| share.split(share.num_permits().min(permits))))
+}
