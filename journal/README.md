@@ -331,6 +331,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1940 [The manual, from 44,000 words to under 35,000](1940-the-manual-under-35000-words.md)
 - 1941 [Shipped lines and special states, at 0.1.0 and before 0.2.0](1941-lines-and-special-states.md)
 - 1942 [What an administrator met, with only the manual](1942-what-an-administrator-met.md)
+- 3600 [One check for commits and hits](3600-one-commit-check.md)
+- 3601 [A backup is a line of typed stages](3601-a-backup-is-a-line-of-stages.md)
 
 ## Old words
 
