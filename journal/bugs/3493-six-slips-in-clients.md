@@ -9,4 +9,7 @@
 | An NBD export with an odd end failed as "unaligned" | libnbd is told to send that request. If the server refuses it, the message has both sizes | |
 | A mount hid an unread file | See [3492](../3492-a-mounts-requests-wait-without-a-thread.md) | |
 
+A dump in `before` could outlive a killed job too, since only the script's shell is told to end. So `before` does inherit the claim, and a job
+that ends in order unlocks it for all. After a kill, whatever `before` has left running keeps the job out, which then becomes overdue.
+
 The hook was tried with a stand-in for `virsh`, and not with libvirt itself.

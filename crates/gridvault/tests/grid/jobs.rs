@@ -195,6 +195,22 @@ fn the_last_script_of_a_killed_job_keeps_the_next_run_out_and_its_services_do_no
 }
 
 #[test]
+fn what_a_first_script_leaves_running_keeps_the_next_run_out_only_if_its_job_was_killed() {
+    let grid = Grid::up("--nodes 12");
+    let text = "run = ['put', 'db', '--', 'echo', '1']
+        before = '''while test -e lingering; do sleep 0.1; done &>/dev/null &
+            if mkdir once; then sh -c 'touch dumping; while test -e dumping; do sleep 0.1; done'; true; fi'''";
+    fs::write(grid.path("job.toml"), text).unwrap();
+    let mut job = grid.command("job job.toml").spawn();
+    wait_until("the dump runs", || grid.path("dumping").exists());
+    job.kill().and_then(|()| job.wait()).unwrap();
+    assert!(grid.run("job job.toml").exits(1).stderr.contains("still running"));
+    fs::remove_file(grid.path("dumping")).unwrap();
+    wait_until("the dump has ended", || grid.run("job job.toml").code == Some(0));
+    grid.shell("touch lingering; gridvault job job.toml && gridvault job job.toml").succeeds();
+}
+
+#[test]
 fn a_step_is_stopped_with_the_process_groups_that_it_has_made() {
     assert_is_stopped_under("timeout 600");
 }

@@ -22,7 +22,10 @@ use gridvault_tls::read_small;
 use serde::Deserialize;
 use tokio::time::sleep;
 
-use self::steps::{Stop, back_up, first_script, last_script};
+use self::{
+    claim::Claim,
+    steps::{Stop, back_up, first_script, last_script},
+};
 use super::target::DomainArg;
 use crate::{Cli, connect::GridArgs, units::Span};
 
@@ -62,7 +65,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Ok(parsed) => parsed,
         Err(mistake) => return report_mistake(grid, &text, mistake).await,
     };
-    let claim = claim::claim(file, &args.file).with_context(unusable)?;
+    let claim = Claim::new(file, &args.file).with_context(unusable)?;
     let scope = domain.connect_to_back_up(&grid, Some(&naming)).await?;
     sleep(job.random_delay.map_or(Duration::ZERO, |longest| longest.duration().mul_f64(rand::random()))).await;
     let inputs = inputs::text(&scope.config, scope.client.secret().map(|secret| &**secret))?;
@@ -148,10 +151,10 @@ impl Job {
         Ok(line)
     }
 
-    async fn run(&self, line: &[OsString], inputs: String, claim: &[File]) -> anyhow::Result<()> {
+    async fn run(&self, line: &[OsString], inputs: String, claim: &Claim) -> anyhow::Result<()> {
         let mut stop = Stop::new(self.stop_after)?;
         let outcome = async {
-            first_script(self.before.as_deref(), &mut stop)
+            first_script(self.before.as_deref(), claim, &mut stop)
                 .await
                 .context("`before` has failed, so nothing is stored")?;
             back_up(line, inputs, &mut stop).await

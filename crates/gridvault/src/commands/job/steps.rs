@@ -2,9 +2,7 @@
 
 use std::{
     ffi::OsString,
-    fs::File,
     io,
-    os::fd::AsRawFd,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
@@ -18,7 +16,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::offspring::Offspring;
+use super::{claim::Claim, offspring::Offspring};
 use crate::{
     commands::{
         console::note,
@@ -35,15 +33,19 @@ const GRACE: Duration = Duration::from_secs(20);
 /// How long the backup's last words are awaited. A program that it has started may keep their pipe open.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn first_script(text: Option<&str>, stop: &mut Stop) -> anyhow::Result<()> {
+/// All that it starts gets the `claim`, since a dump may run on when the job is killed, and spoil that of the next run.
+pub async fn first_script(text: Option<&str>, claim: &Claim, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
-    let status = stop.wait_for(start(&mut bash(text))?).await?;
+    let mut script = bash(text);
+    // LVM's commands would complain of the descriptors.
+    inherit(script.env("LVM_SUPPRESS_FD_WARNINGS", "1").as_std_mut(), claim.descriptors());
+    let status = stop.wait_for(start(&mut script)?).await?;
     ensure!(status.success(), status);
     Ok(())
 }
 
 /// Nothing stops this one, since it undoes what the first has done.
-pub async fn last_script(text: Option<&str>, claim: &[File], stop: &mut Stop) -> anyhow::Result<()> {
+pub async fn last_script(text: Option<&str>, claim: &Claim, stop: &mut Stop) -> anyhow::Result<()> {
     let Some(text) = text else { return Ok(()) };
     let ((mut one, stdout), (mut other, stderr)) = (relay(io::stdout())?, relay(io::stderr())?);
     let mut script = holding(claim, text).stdout(stdout).stderr(stderr).spawn()?;
@@ -76,8 +78,8 @@ fn lasting_bash(script: &str) -> Command {
 
 /// A lasting script whose parent keeps the `claim` until it ends, also if the job is killed. The script itself must not get
 /// the claim, or a service that it starts would keep the job from ever running again.
-fn holding(claim: &[File], script: &str) -> Command {
-    let descriptors = Vec::from_iter(claim.iter().map(AsRawFd::as_raw_fd));
+fn holding(claim: &Claim, script: &str) -> Command {
+    let descriptors = claim.descriptors();
     let close = String::from_iter(descriptors.iter().map(|descriptor| format!(" {descriptor}<&-")));
     // Without `exit`, bash would let its last command take its place.
     let mut parent = lasting_bash(&format!("\"$@\"{close}; exit"));
