@@ -43,6 +43,7 @@ into an empty trail, so plain dumps and directories without mounts cost no write
   waited though their keys' supernodes were up, since the outage took far more supernodes than my 16%. Hence the owed steps,
   and a second set of marks which says that the first is complete, so that later sealed backups need only one home of three.
   A backup whose path is out of reach now goes by its series alone, states no place, and is unproved.
+  With `--replace` it is not, since an unproved version replaces nothing, and the key's own versions have been compared.
 - I meant to skip a step whose key is already the newest. With quorums that is wrong: a home that missed another key's step
   would skip, and a reader could then take that other key for the newer.
 - Two keys, as hints have, seemed enough. But whoever removes a week of incomplete versions would remove the expectation
@@ -67,6 +68,7 @@ mount's point needs `--allow-empty` once.
 ## What stays
 
 Without `--series`, nothing links two backups whose keys and paths both differ in a number. `backup` says so whenever it
-stores mounts and has none to compare. The patterns for times of day stay too, for bases and for a restore's substitutes.
+stores mounts and has none to compare. A job that leaves a mount out hides it from another job of the same path, if that one's
+keys make a new series each night. The patterns for times of day stay too, for bases and for a restore's substitutes.
 
 **Tests.** `crates/gridvault/tests/grid/series.rs`, the last two of `sealed.rs`, and `tools/sim/tests/trails.rs`.

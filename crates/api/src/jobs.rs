@@ -76,6 +76,9 @@ pub struct Job {
     /// Whether a policy makes one job of all keys under that prefix.
     #[serde(default)]
     pub is_joint: bool,
+    /// Whether `key` is a stated series that says nothing of its keys. The prefix is then its token's.
+    #[serde(default)]
+    pub is_stated: bool,
     pub every_seconds: Option<u64>,
     /// Whether it has gone for longer than that without a complete backup. It may be running or have failed as well.
     pub overdue: bool,

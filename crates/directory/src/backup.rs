@@ -273,10 +273,12 @@ impl Backup<'_> {
         let expected = if missing.is_some() { mount_points.above } else { above };
         self.options.put.progress.expect_mount_above(expected.unwrap_or(0));
         scanned.problems.extend(missing);
+        // What `replace` deletes is of this key, and has been compared.
+        let is_unproved = mount_points.is_place_unknown && !self.options.put.replace;
         if mount_points.is_place_unknown {
-            let what = "its mounts are compared only with its series, since a supernode is down; so no rule of retention \
-                        lets this version take the place of another";
-            scanned.problems.push(Problem::new(Severity::Warning, "".as_ref(), what));
+            let what = "its mounts are compared only with its series, since supernodes are down";
+            let so = if is_unproved { ", so retention deletes no older version for it" } else { "" };
+            scanned.problems.push(Problem::new(Severity::Warning, "".as_ref(), format_args!("{what}{so}")));
         }
         let so_far = Arc::new(SoFar {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
@@ -291,7 +293,7 @@ impl Backup<'_> {
             metadata: trust.into_metadata().into(),
             // The next backup of this path must look past one that has not been compared with the last.
             place: (!mount_points.is_place_unknown).then(|| place_of(self.path)),
-            is_unproved: self.options.put.is_unproved || mount_points.is_place_unknown,
+            is_unproved: self.options.put.is_unproved || is_unproved,
             salt: previous.map(|(root, _)| root.salt),
             trailer: Some(so_far.clone()),
             ..self.options.put.clone()

@@ -35,7 +35,13 @@ impl Predecessors {
         let series = put.series_of(key);
         let (own, steps) =
             try_join(last_of_key(client, key, |_| true), client.trail_of_series(key, put.series.as_ref())).await?;
-        let series = Self::along(client, &steps, own.clone(), key, |root| root.series == series).await?;
+        let belongs = |root: &Root| root.series == series;
+        let mut series =
+            Self::along(client, &steps, own.iter().filter(|it| belongs(it)).cloned().collect(), belongs).await?;
+        // The key may have been of another series so far, and its versions are the ones that `--replace` deletes.
+        if series.last_checked().is_none() {
+            series.roots.extend(own.iter().filter(|it| !belongs(it)).cloned());
+        }
         if put.series.is_some() {
             return Ok((series, Some(Self::default())));
         }
@@ -66,24 +72,18 @@ impl Predecessors {
         let is_readable = |root: &Root| is_here(root) && (root.facts.seal.is_none() || client.unseal(root).is_ok());
         let offered = bases.iter().filter(|root| root.key != *key && root.facts.place.is_none());
         let at_hand = Vec::from_iter(own.iter().chain(offered).filter(|root| is_readable(root)).cloned());
-        let found = Self::along(client, &of_place, at_hand, key, is_readable).await?;
+        let found = Self::along(client, &of_place, at_hand, is_readable).await?;
         if !has_series && found.last_checked().is_none() && of_place.0.iter().any(|(_, it)| it.is_sealed) {
-            return Self::along(client, &of_place, Vec::new(), key, is_here).await;
+            return Self::along(client, &of_place, Vec::new(), is_here).await;
         }
         Ok(found)
     }
 
-    /// Follows a trail until no step can be later than what has been found. `roots` are at hand, those of `own` among them.
-    async fn along(
-        client: &Client,
-        steps: &Steps,
-        roots: Vec<Root>,
-        own: &Key,
-        belongs: impl Fn(&Root) -> bool,
-    ) -> Result<Self> {
+    /// Follows a trail until no step can be later than what has been found. `roots` are at hand.
+    async fn along(client: &Client, steps: &Steps, roots: Vec<Root>, belongs: impl Fn(&Root) -> bool) -> Result<Self> {
         let directories = Vec::from_iter(steps.0.iter().filter_map(|(time, it)| Some((*time, &it.key, it.mounts?))));
         let mut found = Self { roots, above: None };
-        for &(time_ms, key, mounts) in directories.iter().filter(|(_, key, _)| *key != own) {
+        for &(time_ms, key, mounts) in &directories {
             if found.last_checked().is_some_and(|root| root.time_ms >= time_ms) {
                 break;
             }

@@ -8,12 +8,13 @@ const [MAX_PAGES, MAX_ROWS, MAX_COLUMNS] = [10, 200, 60];
 
 let asked = 0; // An answer to any but the newest question is dropped.
 
-async function fetchVersions({ domain_number: domain, prefix, key, serial, is_joint: isJoint }) {
+async function fetchVersions({ domain_number: domain, prefix, key, serial, is_joint: isJoint, is_stated: isStated }) {
   let [versions, more] = [[], true];
   for (let pages = 0; more && pages < MAX_PAGES; pages++) {
     const last = versions.at(-1);
     const after = last && { after_key: last.key, after_version: last.version };
-    const page = await ask('api/versions', { domain, prefix, exact: key === prefix, ...(key && !isJoint && { job: key }), ...after });
+    const exact = key === prefix && !isStated;
+    const page = await ask('api/versions', { domain, prefix, exact, ...(key && !isJoint && { job: key }), ...after });
     [versions, more] = [versions.concat(page.versions), page.more];
   }
   // Other tokens and jobs may have keys that begin alike, or the same key. Anybody's delete marker hides a job's object.
@@ -49,7 +50,7 @@ function listing({ versions, more }, job, now) {
   const none = more ? 'None is among the first versions under its prefix, and the others were not read.'
     : job.key ? 'The grid has no version of it.' : 'The grid has no version that this token has stored.';
   if (!versions.length) return [html('p', { class: 'empty' }, none)];
-  const hasOneKey = job.key === job.prefix;
+  const hasOneKey = job.key === job.prefix && !job.is_stated;
   const titles = [!hasOneKey && 'Key', 'Version', 'Stored', 'Size', 'New', 'Took', 'Notes'].filter(Boolean);
   const total = more ? `Only the first ${count(versions.length, 'version')}, by key, were read` : count(versions.length, 'version');
   return [

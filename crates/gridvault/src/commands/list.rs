@@ -77,7 +77,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
                 "distrusted": root.facts.doubt.map(|why| why.to_string()), "held_until": held_until,
-                "unproved": root.facts.is_unproved,
+                "unproved": root.facts.is_unproved, "series": root.series,
             })
             .to_string()
         } else {

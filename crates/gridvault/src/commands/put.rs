@@ -171,13 +171,16 @@ impl VersionArgs {
     }
 
     /// The key to build on. The keys of a stated series may have nothing in common, so the grid's hints would not do.
-    async fn base(&self, client: &Client, key: &Key) -> Option<Key> {
+    async fn base(&self, client: &Client, key: &Key) -> gridvault_client::Result<Option<Key>> {
         if self.base.is_some() || self.series.is_none() || self.base_version.is_some() {
-            return self.base.clone();
+            return Ok(self.base.clone());
         }
-        let reads = client.for_optional_reads().await.ok()?;
-        let steps = reads.client.trail_of_series(key, self.series.as_ref()).await.ok()?;
-        steps.newest().map(|step| step.key.clone()).filter(|last| last != key)
+        let reads = client.for_optional_reads().await?;
+        match reads.client.trail_of_series(key, self.series.as_ref()).await.map_err(|error| reads.judge(error)) {
+            Ok(steps) => Ok(steps.newest().map(|step| step.key.clone()).filter(|last| last != key)),
+            Err(no_answer @ Error::TimedOut(_)) => Err(no_answer),
+            Err(_) => Ok(None),
+        }
     }
 
     pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
@@ -203,19 +206,20 @@ impl VersionArgs {
             heal = Some(found.with_context(|| format!("cannot heal {}", shown(key)))?);
         }
         let started = tokio::time::Instant::now();
+        let began = ask_the_time(client, key, started);
         Ok(PutOptions {
             started: Some(started),
             cache: if self.read_all || heal.is_some() { None } else { cache(client).await },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
             heal,
             is_resumable: true,
-            began: ask_the_time(client, key, started),
+            began,
             uptime: Some(gridvault_os::uptime),
             replace: self.replace,
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
             series: self.series.clone(),
-            base: self.base(client, key).await,
+            base: self.base(client, key).await.with_context(|| format!("cannot store {}", shown(key)))?,
             base_version: self.base_version.map(Version),
             ..PutOptions::default()
         })

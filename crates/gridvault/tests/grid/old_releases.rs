@@ -89,3 +89,14 @@ fn a_grid_of_8b3531ea_opens_whole() {
 fn a_grid_of_9d180e52_opens_whole() {
     assert_opens_whole("9d180e52");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_dated_versions_of_an_old_grid_are_in_their_trail_once_it_has_settled() {
+    use gridvault_api::{AdminApi, AdminCommand, AdminReply, Trail};
+    let grid = unpacked("9d180e52");
+    grid.shell("gridvault local up --dir grid && gridvault status --wait 4m").succeeds();
+    let reply = grid.gateway().execute(AdminCommand::ReadTrail(Trail::Series("dated/*".parse().unwrap()))).await;
+    let Ok(AdminReply::Steps(steps)) = reply else { panic!("{reply:?}") };
+    let keys = std::collections::BTreeSet::from_iter(steps.0.iter().map(|(_, step)| step.key.as_str()));
+    assert_eq!(Vec::from_iter(keys), ["dated/2020-01-01", "dated/2020-01-02", "dated/2020-01-03"]);
+}

@@ -35,6 +35,17 @@ fn a_key_that_comes_again_misses_a_mount_that_has_been_added_since() {
 }
 
 #[test]
+fn a_key_keeps_its_mounts_when_it_gets_a_series_and_hides_none_of_another_series() {
+    let script = r#"
+        mkdir -p srv/data other; touch srv/motd other/file; mount -t tmpfs none srv/data; touch srv/data/db
+        gridvault backup srv srv; gridvault backup shared srv --series one; umount srv/data
+        gridvault backup srv srv --series new --replace || echo $?
+        gridvault backup shared other --series two --allow-empty; gridvault backup shared srv --series one || echo $?
+        gridvault backup shared other --series two; gridvault ls shared --json | jq -r .series"#;
+    assert_prints(script, "1 1 two");
+}
+
+#[test]
 fn a_neighbours_first_backup_expects_no_mount() {
     let script = r#"
         mkdir -p one/media other/media; mount -t tmpfs none one/media; touch one/file one/media/file other/file

@@ -25,8 +25,9 @@ impl AdminCommands<'_> {
         if failure.as_ref().is_some_and(|text| text.len() > JobReport::MAX_FAILURE_BYTES) {
             return Err(Error::Invalid(format!("a failure is told in {} bytes at most", JobReport::MAX_FAILURE_BYTES)));
         }
-        let name = series.map_or_else(|| key.job_name(), |series| series.to_string());
-        let name = self.router.map.current()?.domains.of(self.grant.domain).joint_job_name(&name).unwrap_or(name);
+        // As for a root, a policy joins keys, whatever their series.
+        let joint = self.router.map.current()?.domains.of(self.grant.domain).joint_job_name(&key.job_name());
+        let name = joint.or(series.map(|series| series.to_string())).unwrap_or_else(|| key.job_name());
         let id = JobId { name: name.into(), domain: self.grant.domain, token: self.grant.serial };
         let run = Run { heard_ms: time.time_ms, failure, began_ms: time.time_ms.saturating_sub(elapsed_ms) };
         self.change_job(JobChange::Add(JobPart::of_run(id, key.address(), run)), None).await

@@ -32,8 +32,11 @@ impl Judge<'_> {
         let mut by_token = BTreeMap::<_, BTreeMap<_, JobPart>>::new();
         for part in parts.into_iter().map(|part| part.as_of(self.now_ms)) {
             let name = self.joint_name(&part).unwrap_or_else(|| part.id.name.to_string());
+            let is_stated = is_stated(&name, &part);
             let whole = by_token.entry(part.id.token).or_default().entry((part.id.domain, name));
-            whole.and_modify(|whole| whole.absorb(&part)).or_insert(part);
+            let whole = whole.or_insert_with(|| part.clone());
+            whole.absorb(&part);
+            whole.home = if is_stated { part.home } else { whole.home };
         }
         let mut jobs = Vec::new();
         for Issued { grant, .. } in self.tokens.iter().filter(|token| !token.revoked) {
@@ -76,6 +79,7 @@ impl Judge<'_> {
             return None;
         }
         let (last, is_joint) = (whole.backups.first().copied(), self.joint_name(&whole).is_some());
+        let is_stated = is_stated(&name, &whole);
         let run = whole.run.filter(|run| last.is_none_or(|last| !ends(last, run))).map(|run| self.unless_silent(run));
         let state = match &run {
             Some(Run { failure: Some(_), .. }) => JobState::Failed,
@@ -83,8 +87,8 @@ impl Judge<'_> {
             None => last.map_or(JobState::Idle, |_| JobState::Done),
         };
         let idle = self.idle(grant, whole.id.domain, every, last.map_or(whole.first_ms, |last| last.time_ms));
-        let prefix = name.split('*').next().unwrap_or_default().into();
-        Some(Job { key: Some(name), prefix, is_joint, state, last, run, flag: flag(&whole.backups), ..idle })
+        let prefix = if is_stated { &grant.prefix } else { name.split('*').next().unwrap_or_default() }.into();
+        Some(Job { key: Some(name), prefix, is_joint, is_stated, state, last, run, flag: flag(&whole.backups), ..idle })
     }
 
     /// A client that is killed or cut off reports no failure.
@@ -94,6 +98,11 @@ impl Judge<'_> {
         let silence = is_silent.then(|| "the client has fallen silent in the middle of the backup".into());
         Run { failure: run.failure.or(silence), ..run }
     }
+}
+
+/// See [`Job::is_stated`].
+fn is_stated(name: &str, part: &JobPart) -> bool {
+    !name.contains('*') && name.parse().is_ok_and(|key: gridvault_api::Key| key.address() != part.home)
 }
 
 /// Whether the run has made this backup, or has failed before it began. A run may also fail after it has made one.

@@ -43,6 +43,20 @@ fn keys_that_differ_only_in_whole_dates_are_one_job() {
 }
 
 #[test]
+fn the_keys_of_a_stated_series_are_one_job_whose_prefix_covers_them_all() {
+    let in_series = |key: &str, hour| {
+        let part = backup(key, hour, MIB, 0);
+        JobPart { id: crate::state::JobId { name: "db".into(), ..part.id.clone() }, ..part }
+    };
+    let shown =
+        |parts: &[JobPart]| Vec::from_iter(judged(9 * HOUR_MS, parts).into_iter().map(|it| (it.prefix, it.is_stated)));
+    assert_eq!(shown(&[in_series("db", 1)]), [("db".into(), false)]);
+    for keys in [["db", "shop/0317"], ["shop/0317", "db"], ["db/1", "db/2"]] {
+        assert_eq!(shown(&[in_series(keys[0], 1), in_series(keys[1], 2)]), [("".into(), true)]);
+    }
+}
+
+#[test]
 fn only_a_sudden_change_is_flagged() {
     let flag = |nights: &[(u64, u8)]| {
         let parts = (1..).zip(nights).map(|(night, (bytes, new))| backup("db", night, *bytes, *new));

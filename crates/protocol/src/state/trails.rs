@@ -139,3 +139,57 @@ impl Trails {
         self.steps.retain(|_| true);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::State;
+
+    /// Changes of every kind, by a few tokens and at a few homes, whose times go back and forth.
+    fn changes(seed: u64) -> impl Iterator<Item = TrailChange> {
+        (0..200u64).map(move |number| {
+            let dice = *blake3::hash(&[seed, number].map(u64::to_le_bytes).concat()).as_bytes();
+            let (stem, token, time_ms) = (Address([dice[0] & 0xc0; 32]), Serial((dice[1] % 3).into()), dice[2].into());
+            let step =
+                Step { key: format!("k{}", dice[3] % 20).parse().unwrap(), is_sealed: dice[4] < 128, mounts: None };
+            match dice[5] % 8 {
+                0 => TrailChange::Seals(stem),
+                1 => TrailChange::Paid(stem, token, time_ms),
+                2 => {
+                    let key = Owed { step, domain: Domain::SHARED, trails: vec![Trail::Place([dice[6]; 16])] };
+                    TrailChange::Owe { owed: Hint { stem, token, time_ms, key }.into(), quota_bytes: QUOTA_BYTES }
+                }
+                3 if seed.is_multiple_of(2) => TrailChange::CarriedOver,
+                _ => TrailChange::Step {
+                    step: Hint { stem, token, time_ms, key: step }.into(),
+                    quota_bytes: QUOTA_BYTES,
+                },
+            }
+        })
+    }
+
+    const QUOTA_BYTES: u64 = 5000;
+
+    #[test]
+    fn r19_random_trails_stay_within_their_quotas_and_outlast_checkpoints_and_splits() {
+        for seed in 0..50 {
+            let mut state = State::default();
+            changes(seed).for_each(|change| state.trails.apply(change));
+            let trails = state.trails.clone();
+            assert!(trails.steps.bytes() <= 3 * QUOTA_BYTES && trails.owed.bytes() > 0, "seed {seed}");
+
+            let rows = Vec::from_iter(state.take_rows().map(|row| postcard::to_allocvec(&row).unwrap()));
+            assert_eq!(state.trails, Trails::default());
+            rows.iter().for_each(|row| state.restore(postcard::from_bytes(row).unwrap()));
+            assert_eq!(state.trails, trails, "seed {seed}");
+
+            let halves = Prefix::ALL.children().unwrap().map(|half| (half, state.clone().narrowed(half).trails));
+            assert_eq!(halves.iter().map(|(_, half)| half.bytes()).sum::<u64>(), trails.bytes(), "seed {seed}");
+            for (prefix, half) in halves {
+                let home = *prefix.addresses().start();
+                assert_eq!(half.read(&Grant::founder(), home), trails.read(&Grant::founder(), home), "seed {seed}");
+                assert_eq!(half.has_sealed(&home), trails.has_sealed(&home), "seed {seed}");
+            }
+        }
+    }
+}
