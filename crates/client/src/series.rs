@@ -1,5 +1,7 @@
 //! What the grid remembers of the backups that a new one follows, and the guard against a forgotten secret.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use futures::future::try_join3;
 use gridvault_api::{self as api, AdminCommand, AdminReply, Key, Kind, Series, Steps, Trail};
 
@@ -34,14 +36,22 @@ impl Client {
                 _ => refusal("an earlier backup of this token is sealed".into()),
             }
         };
+        let is_key_in_reach = AtomicBool::new(false);
         let of_key = async {
             let sealed = self.newest_own(key).await?.filter(|root| root.facts.seal.is_some());
+            is_key_in_reach.store(true, Relaxed);
             sealed.map_or(Ok(()), |root| refusal(format!("version {} is sealed", root.version)))
         };
         let of_series = async {
             let sealed = self.trail_of_series(key, stated).await?.newest().filter(|step| step.is_sealed).cloned();
             sealed.map_or(Ok(()), |step| refusal(format!("the last of its series, {:?}, is sealed", step.key.as_str())))
         };
-        try_join3(of_token, of_key, of_series).await.map(drop)
+        try_join3(of_token, of_key, of_series).await.map(drop).map_err(|error| match error {
+            // Without the key's own supernode, no flag would help.
+            Error::TimedOut(cause) if is_key_in_reach.load(Relaxed) => Error::TimedOut(api::Error::Unavailable(
+                format!("it has not said whether this backup needs a secret, which --unsealed does not ask: {cause}"),
+            )),
+            error => error,
+        })
     }
 }

@@ -69,6 +69,8 @@ pub struct BackupOptions {
     /// Off by default, since the client does not know its own token. Set it whenever the grid has tokens. Nothing was
     /// measured, and there is no journal entry.
     pub token: Option<Serial>,
+    /// Makes [`Client::refuse_forgotten_secret`] beside the scan. Set it for a plain backup, unless that is meant.
+    pub refuse_forgotten_secret: bool,
 }
 
 impl BackupOptions {
@@ -176,6 +178,9 @@ impl Backup<'_> {
 
     /// The backup to build on, or why it is useless, and the mount points at which files are expected.
     async fn last_night(&self) -> Result<(Result<Option<Previous>>, Expected)> {
+        if self.options.refuse_forgotten_secret {
+            self.client.refuse_forgotten_secret(self.key, self.options.put.series.as_ref()).await?;
+        }
         let (bases, reads) = (self.client.bases(self.key).await?, self.client.for_optional_reads().await?);
         let previous = match judged(&reads, self.previous(&reads.client, &bases).await) {
             Err(error) if !is_of_a_useless_backup(&error) => return Err(error),

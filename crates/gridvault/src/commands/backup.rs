@@ -75,9 +75,9 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         allow_changing: args.allow_changing,
         frozen_snapshot: args.frozen_snapshot,
         token: config.grant().map(|grant| grant.serial),
+        refuse_forgotten_secret: args.version.may_lack_its_secret(grid, &client, &args.key),
     };
 
-    args.version.check_secret(grid, &client, &args.key).await?;
     let started = Instant::now();
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
     let backing_up = unless_stalled(&args.dir, client.options().timeout, backing_up);

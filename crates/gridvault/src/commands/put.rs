@@ -156,18 +156,18 @@ impl VersionArgs {
         self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
     }
 
-    /// Fails if this backup is plain and the secret may have been forgotten. Call it before anything is sent.
-    pub async fn check_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> anyhow::Result<()> {
-        if self.healed(key).is_some() || client.secret().is_some() || grid.secret.unsealed {
-            return Ok(());
+    /// Whether this backup is plain, and nobody has said that it is meant to be.
+    pub fn may_lack_its_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> bool {
+        self.healed(key).is_none() && client.secret().is_none() && !grid.secret.unsealed
+    }
+
+    /// Call it before anything is sent.
+    async fn check_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> anyhow::Result<()> {
+        if self.may_lack_its_secret(grid, client, key) {
+            let allowed = client.refuse_forgotten_secret(key, self.series.as_ref()).await;
+            allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
-        let allowed = match client.refuse_forgotten_secret(key, self.series.as_ref()).await {
-            Err(unknown @ Error::TimedOut(_)) => {
-                Err(unknown).context("the grid has not said whether it needs a secret (--unsealed does not ask)")
-            }
-            answer => answer.map_err(Into::into),
-        };
-        allowed.with_context(|| format!("cannot store {}", shown(key)))
+        Ok(())
     }
 
     /// The key to build on. The keys of a stated series may have nothing in common, so the grid's hints would not do.

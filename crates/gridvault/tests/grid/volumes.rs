@@ -404,14 +404,14 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
             head -c 8M /dev/urandom >raw$1; qemu-img convert -O qcow2 raw$1 disk$1; disk $1
             seq -f 'write -P 7 %.0f 512' 0 61440 8000000 | qemu-io -t unsafe disk$1 >/dev/null; disk $1
         }
-        # Only a key whose own supernode is down may have to wait.
-        is_down() { ! gridvault put $1 --timeout 5s -- echo probe; }
+        # Only a key whose own supernode is down may have to wait, unless it asks whether its token has sealed.
+        is_down() { ! gridvault put $1 --unsealed --timeout 5s -- echo probe; }
         night() {
             { ! as_sealer put db$1/2027-01-04 --timeout 30s -- echo $1 || echo "db$1 has dropped its secret"; } &
             { ! gridvault put db$1/2027-01-05 --timeout 30s -- echo $1 || echo "db$1's new token has dropped it"; } &
-            { ! gridvault backup srv$1/x srv$1 --replace --timeout 30s || echo "srv$1 has hidden its mount"; } &
-            { gridvault backup dir$1/x dir$1 --replace --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
-            disk $1 --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait
+            { ! gridvault backup srv$1/x srv$1 --replace --unsealed --timeout 30s || echo "srv$1 has hidden its mount"; } &
+            { gridvault backup dir$1/x dir$1 --replace --unsealed --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
+            disk $1 --unsealed --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait
         }"#;
     grid.token("sealer", "--role append --domain default");
     let Some(prepared) = grid.shell_with_mounts(&format!("{script}; each prepare")) else { return };
