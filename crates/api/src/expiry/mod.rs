@@ -127,6 +127,7 @@ impl Grade {
     const LACKS_A_MOUNT: u8 = 8 | Self::MAY_LACK_A_MOUNT | Self::INCOMPLETE;
     const EMPTY: u8 = 16 | Self::LACKS_A_MOUNT;
     const DELETE_MARKER: u8 = 32 | Self::EMPTY;
+    const UNPROVED: u8 = 64;
 
     pub fn of(root: &Root, together: bool) -> Self {
         let doubt = match root.facts.doubt {
@@ -146,6 +147,11 @@ impl Grade {
             missing => Mounts::AllBut(std::array::from_fn(|place| missing[place % missing.len()])),
         };
         Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw), mounts)
+    }
+
+    /// For a mirror, which goes by grades alone. To a judge, an unproved version does not even displace another such.
+    pub fn with_proof_of(self, root: &Root) -> Self {
+        Self(self.0 | if root.facts.is_unproved { Self::UNPROVED } else { 0 }, self.1)
     }
 
     /// A version takes the place only of those that have each of its flaws.

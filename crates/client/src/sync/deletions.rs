@@ -209,7 +209,7 @@ impl<'a> Survivors<'a> {
 }
 
 fn grade(root: &Root) -> Grade {
-    Grade::of(root, true)
+    Grade::of(root, true).with_proof_of(root)
 }
 
 fn survivors<'a>(listed: &'a Listed, view: View, from: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {

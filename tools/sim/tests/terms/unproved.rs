@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use gridvault_api::{Role, Root};
-use gridvault_client::PutOptions;
+use gridvault_client::{PutOptions, SyncOptions, Synced};
 use gridvault_sim::{Shape, Site, Sites};
 use tokio::time::Instant;
 
@@ -96,6 +96,20 @@ fn r25_a_version_that_has_returned_over_its_tombstone_displaces_none() {
             assert_eq!(numbers(&first.versions().await), [1, 3]);
         });
     }
+}
+
+#[test]
+fn r25_a_mirror_gives_up_no_copy_for_an_unproved_one_while_the_source_has_one_that_is_proved() {
+    sites().run(async |first, second| {
+        for is_unproved in [false, false, true] {
+            let options = PutOptions { is_unproved, ..PutOptions::default() };
+            first.client.put_bytes(&key("db"), first.data(100), options).await.unwrap();
+        }
+        sync(first, second).await;
+        join(first.delete(&first.versions().await[0]), second.delete(&second.versions().await[1])).await;
+        let reports = first.sync_to(second, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap();
+        assert!(matches!(reports[..], [Synced::Last(_)]), "{reports:?}");
+    });
 }
 
 /// The thief's token is revoked within its first week. Removals, syncs both ways and weeks come in any order.
