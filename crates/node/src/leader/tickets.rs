@@ -41,8 +41,17 @@ struct Valid {
     by_domain: BTreeMap<(Domain, TicketUse), u64>,
     /// The last batch that may have a request whose ticket was honoured.
     honoured_in: Position,
-    relied_on: BTreeMap<(Key, Version), (Domain, Instant)>,
+    relied_on: BTreeMap<(Key, Version), Reliance>,
+    last_reliance: u64,
     pruned: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Reliance {
+    domain: Domain,
+    since: Instant,
+    /// Tells it from one that renews it, as the clock cannot within one tick.
+    number: u64,
 }
 
 /// The versions that a request may delete or hide.
@@ -63,12 +72,12 @@ impl Removal {
 }
 
 impl Valid {
-    fn reliances(&self, removal: &Removal) -> Vec<(Version, Domain, Instant)> {
+    fn reliances(&self, removal: &Removal) -> Vec<(Version, Reliance)> {
         let at = |version: &Version| (removal.key.clone(), *version);
         let all =
             removal.numbers.iter().flat_map(|numbers| self.relied_on.range(at(numbers.start())..=at(numbers.end())));
-        all.map(|((_, version), &(domain, since))| (*version, domain, since))
-            .filter(|(_, domain, since)| removal.domain.sees(*domain) && since.elapsed() < RELIANCE_LASTS)
+        all.map(|((_, version), reliance)| (*version, *reliance))
+            .filter(|(_, it)| removal.domain.sees(it.domain) && it.since.elapsed() < RELIANCE_LASTS)
             .collect()
     }
 }
@@ -126,12 +135,12 @@ impl Tickets {
         F: Future<Output = Result<(), Error>>,
     {
         let reliances = self.valid.lock().reliances(removal);
-        let Some(&(_, first, _)) = reliances.first() else { return Ok(()) };
-        let began = Instant::now();
-        void(if reliances.iter().all(|it| it.1 == first) { first } else { Domain::ANY }).await?;
+        let Some(first) = reliances.first().map(|(_, it)| it.domain) else { return Ok(()) };
+        void(if reliances.iter().all(|(_, it)| it.domain == first) { first } else { Domain::ANY }).await?;
         let relied_on = &mut self.valid.lock().relied_on;
-        for name in reliances.iter().map(|it| (removal.key.clone(), it.0)) {
-            if relied_on.get(&name).is_some_and(|(_, since)| *since < began) {
+        for (version, stopped) in reliances {
+            let name = (removal.key.clone(), version);
+            if relied_on.get(&name) == Some(&stopped) {
                 relied_on.remove(&name);
             }
         }
@@ -149,11 +158,13 @@ impl Tickets {
     fn note(&self, Rely { domain, successors, .. }: &Rely) -> Position {
         let (mut valid, now) = (self.valid.lock(), Instant::now());
         if valid.pruned.is_none_or(|pruned| now - pruned > RELIANCE_LASTS) {
-            valid.relied_on.retain(|_, (_, since)| now - *since < RELIANCE_LASTS);
+            valid.relied_on.retain(|_, it| now - it.since < RELIANCE_LASTS);
             valid.pruned = Some(now);
         }
+        valid.last_reliance += 1;
+        let reliance = Reliance { domain: *domain, since: now, number: valid.last_reliance };
         for (key, names) in successors {
-            valid.relied_on.extend(names.iter().map(|name| ((key.clone(), name.version), (*domain, now))));
+            valid.relied_on.extend(names.iter().map(|name| ((key.clone(), name.version), reliance)));
         }
         valid.honoured_in
     }

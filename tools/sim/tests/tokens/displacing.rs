@@ -101,7 +101,11 @@ fn r24_a_successor_in_another_key_must_be_there_unhidden_and_the_callers_own() {
 
 /// A grid whose leader knows of all that displacements rely on, since its term is no longer new.
 fn grid_with_an_old_term() -> (SimGrid, Grant) {
-    let grid = SimGrid::new(7, Shape::default());
+    seeded_grid_with_an_old_term(7)
+}
+
+fn seeded_grid_with_an_old_term(seed: u64) -> (SimGrid, Grant) {
+    let grid = SimGrid::new(seed, Shape::default());
     let acme = tenant(&grid, "acme", Role::Write);
     grid.wait(Duration::from_secs(5));
     (grid, acme)
@@ -221,14 +225,17 @@ fn r24_two_versions_do_not_each_go_in_favour_of_the_other() {
 
 #[test]
 fn r24_a_deletion_within_one_key_first_stops_those_that_rely_on_its_version() {
-    let (grid, acme) = grid_with_an_old_term();
-    let [old, new] = ["db"; 2].map(|key| put(&grid, &acme, key));
-    let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
-    let successors = vec![(old.key.clone(), vec![old.name()])];
-    assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors }), Ok(true));
-    let request = request_on(&grid, &old, displacement(&old, &[&new]));
-    let write = WriteRoot { leader, by: acme.into(), request };
-    assert_eq!([(); 2].map(|()| grid.ask(node, &write).is_ok()), [false, true]);
+    // With some seeds, all of it happens within one tick of the clock.
+    for seed in 0..32 {
+        let (grid, acme) = seeded_grid_with_an_old_term(seed);
+        let [old, new] = ["db"; 2].map(|key| put(&grid, &acme, key));
+        let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
+        let successors = vec![(old.key.clone(), vec![old.name()])];
+        assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors }), Ok(true));
+        let request = request_on(&grid, &old, displacement(&old, &[&new]));
+        let write = WriteRoot { leader, by: acme.into(), request };
+        assert_eq!([(); 2].map(|()| grid.ask(node, &write).is_ok()), [false, true], "seed {seed}");
+    }
 }
 
 #[test]
