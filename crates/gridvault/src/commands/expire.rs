@@ -374,10 +374,6 @@ async fn delete_of_series(client: &Client, doomed: &[&Root], successors: &[&Root
 async fn delete_of_key(client: &Client, doomed: &[&Root], successors: &[&Root]) -> anyhow::Result<Outcome> {
     let (mut outcome, mut deleted, mut to_send) = (Outcome::default(), 0, vec![doomed]);
     while let Some(some) = to_send.pop() {
-        // A delete marker goes only if all that it hides has gone, so that no deleted object comes back.
-        if !outcome.refusals.is_empty() && some[0].is_delete_marker() {
-            continue;
-        }
         match client.displace(some, successors).await {
             Ok(()) => deleted += some.len(),
             Err(Error::Refused(api::Error::Conflict)) => {
