@@ -15,6 +15,8 @@ another's type, which is how the old circle hid. It fails on the old code.
 - **`client/upload` is all that the stages share:** the session, the receipts and the writer. It lies below them, and not at
   their end, since `base` queries, `encode` writes deltas and `place` writes heads early.
 - **`client/heal` and `client/resume` lie beside `put`.** No stage knows them. `line.rs` shows them each batch and each block.
+- **A source tells its `Findings` in its stream.** Seven facts had travelled through the progress counters, by three kinds of
+  piece and four methods. They now belong to one source, so a second attempt inherits none from the first.
 
 **A backup is no pure line.** The first sketch had no way back, and the code had five. Each is now narrow, and only advice.
 
@@ -30,6 +32,7 @@ another's type, which is how the old circle hid. It fails on the old code.
 |---|---|
 | A type for a leaf in each of the first three stages | `base` and healing only refine what is known of a block. Two more copies of each leaf would buy one `expect`. |
 | Drop the early freeing of leaves ([139](139-freeing-unchanged-leaves-early.md)) | It saves about 50 MiB, and whether it also saves CPU now needs a quiet machine. It is one variant and one small file. |
+| Healing one version as a call of its own | It can come from any kind of source, so each way in would be there twice. It stays an option of a put, and ends in `heal/version.rs` in place of `commit`. |
 | Only `place` knows of detours | `base` and the descent must know what they cannot read, and deltas go to the home of their first base before any wave exists. Only `place` moves a block of the tree round a supernode. |
 
 **Wrong guess.** We expected to delete 700 lines. There are about 650 more, counting the three modules that left `put`. Each

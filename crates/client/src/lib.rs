@@ -57,7 +57,7 @@ pub use progress::Progress;
 pub use put::{
     Staged, Stored,
     options::{LastCheck, PutOptions, Trailer},
-    scan::source::Piece,
+    scan::{findings::Findings, source::Piece},
 };
 pub use reporting::Naming;
 pub use roots::{Change, RequestName};

@@ -1,9 +1,6 @@
 //! Progress counters of a backup or a verification.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
-
-use gridvault_api::Doubt;
-use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
@@ -16,16 +13,6 @@ pub struct Progress {
     pub(crate) done: Counter,
     pub(crate) new: Counter,
     pub(crate) sent: Counter,
-    /// Whether the source has yielded a [`Piece::Omission`](crate::Piece::Omission).
-    pub(crate) has_omissions: AtomicBool,
-    /// Whether it has yielded a [`Piece::NoFiles`](crate::Piece::NoFiles).
-    pub(crate) has_no_files: AtomicBool,
-    /// Whether it has yielded a [`Piece::NoMounts`](crate::Piece::NoMounts).
-    pub(crate) has_no_mounts: AtomicBool,
-    pub(crate) mount_above: AtomicU8,
-    pub(crate) has_no_dead_bytes: AtomicBool,
-    pub(crate) doubt: Mutex<Option<Doubt>>,
-    pub(crate) missing_mounts: Mutex<Vec<Vec<u8>>>,
 }
 
 impl Progress {
@@ -40,29 +27,6 @@ impl Progress {
         (self.new_bytes().saturating_add(self.new_before.get()).saturating_mul(100) / bytes.max(1))
             .try_into()
             .unwrap_or(u8::MAX)
-    }
-
-    /// Has the version stored as distrusted, so that it takes the place of no good one. A source calls this before it
-    /// ends.
-    pub fn distrust(&self, why: Doubt) {
-        let mut doubt = self.doubt.lock();
-        *doubt = Some(why).max(*doubt);
-    }
-
-    /// Has the version stored with a hash of each. See [`gridvault_api::Facts::missing_mounts`].
-    pub fn name_missing_mounts(&self, names: Vec<Vec<u8>>) {
-        let are_too_many = names.len() > gridvault_api::Facts::MAX_MISSING_MOUNTS;
-        *self.missing_mounts.lock() = if are_too_many { vec![names.concat()] } else { names };
-    }
-
-    /// See [`gridvault_api::Facts::mount_above`].
-    pub fn expect_mount_above(&self, steps: u8) {
-        self.mount_above.store(steps, Relaxed);
-    }
-
-    /// See [`gridvault_api::Facts::has_no_dead_bytes`].
-    pub fn rule_out_dead_bytes(&self) {
-        self.has_no_dead_bytes.store(true, Relaxed);
     }
 
     /// Bytes read from the source.

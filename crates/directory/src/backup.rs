@@ -5,7 +5,7 @@ use std::{io, os::fd::OwnedFd, path::Path, sync::Arc, time::Duration};
 
 use futures::future::join;
 use gridvault_api::{Key, Root, Serial};
-use gridvault_client::{Client, Mended, OptionalReads, PutOptions, Stored};
+use gridvault_client::{Client, Findings, Mended, OptionalReads, PutOptions, Stored};
 use gridvault_os::stalls::watched;
 
 use crate::{
@@ -276,7 +276,6 @@ impl Backup<'_> {
         let mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
-        self.options.put.progress.expect_mount_above(expected.unwrap_or(0));
         scanned.problems.extend(missing);
         // What `replace` deletes is of this key, and has been compared.
         let is_unproved = mount_points.is_place_unknown && !self.options.put.replace;
@@ -300,6 +299,7 @@ impl Backup<'_> {
             place: (!mount_points.is_place_unknown).then(|| place_of(self.path)),
             is_unproved: self.options.put.is_unproved || is_unproved,
             salt: previous.map(|(root, _)| root.salt),
+            findings: Findings { mount_above: expected.unwrap_or(0), ..self.options.put.findings.clone() },
             trailer: Some(so_far.clone()),
             ..self.options.put.clone()
         };

@@ -5,7 +5,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use futures::try_join;
 use gridvault_api::{Kind, Root};
-use gridvault_client::{Client, Piece};
+use gridvault_client::{Client, Findings, Piece};
 
 use crate::{
     Encoded, Error, Result,
@@ -98,9 +98,9 @@ impl Spooled {
         has_files: bool,
     ) -> impl Iterator<Item = io::Result<Piece>> {
         let Self { entries, mut places, mut contents_bytes } = self;
+        let findings = Findings { has_no_files: !has_files, ..Findings::default() };
         let (mut start, mut entries_bytes, mut skipped_bytes) =
-            (Vec::from_iter((!has_files).then_some(Piece::NoFiles)), entries.bytes, 0);
-        start.push(Piece::Cut);
+            (vec![Piece::Findings(findings.into()), Piece::Cut], entries.bytes, 0);
         if let Some(mut index) = index.filter(|_| entries.bytes > UNINDEXED_PAGES * page_bytes) {
             index.bounds[1..].iter_mut().for_each(|bound| bound.entries += 1);
             let mut index = postcard::to_stdvec(&index).expect("a vector takes all that it is given");

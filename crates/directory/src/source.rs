@@ -9,7 +9,8 @@ use std::{
     time::SystemTime,
 };
 
-use gridvault_client::Piece;
+use gridvault_api::Doubt;
+use gridvault_client::{Findings, Piece};
 use parking_lot::Mutex;
 
 use crate::{
@@ -255,25 +256,25 @@ impl Source {
             }
             _ => {}
         }
-        if problems.iter().any(|problem| problem.severity == Severity::Doubt) {
-            self.options.put.progress.distrust(gridvault_api::Doubt::KeptChanging);
-        }
-        let progress = &self.options.put.progress;
-        if live.gaps(self.sent_bytes).next().is_none() {
-            progress.rule_out_dead_bytes();
-        }
-        if problems.iter().any(mount_points::is_about_a_missing_one) {
-            progress.distrust(gridvault_api::Doubt::MountMissing);
-        } else if mount_points.is_empty() && why_unchecked.is_none() {
-            self.sender.blocking_send(vec![Piece::NoMounts])?;
-        }
-        progress.name_missing_mounts(mount_points::names_of_missing(&problems, why_unchecked.map(|_| mount_points)));
+        let is_a_mount_missing = problems.iter().any(mount_points::is_about_a_missing_one);
+        let doubts = [
+            problems.iter().any(|problem| problem.severity == Severity::Doubt).then_some(Doubt::KeptChanging),
+            is_a_mount_missing.then_some(Doubt::MountMissing),
+            why_unchecked.map(|_| Doubt::MountUnchecked),
+        ];
+        let findings = Findings {
+            has_omissions: missing.clone().next().is_some(),
+            has_no_mounts: !is_a_mount_missing && mount_points.is_empty() && why_unchecked.is_none(),
+            has_no_dead_bytes: live.gaps(self.sent_bytes).next().is_none(),
+            doubt: doubts.into_iter().flatten().max(),
+            missing_mounts: mount_points::names_of_missing(&problems, why_unchecked.map(|_| mount_points)),
+            ..Findings::default()
+        };
         let unchecked = why_unchecked.map(|why| {
-            progress.distrust(gridvault_api::Doubt::MountUnchecked);
             let what = "a mount may be missing, since the backup before this one cannot be read";
             Problem::new(Severity::Doubt, "".as_ref(), format_args!("{what} ({why}); if none is, pass --allow-empty"))
         });
-        self.sender.blocking_send(Vec::from_iter(missing.clone().next().map(|_| Piece::Omission)))?;
+        self.sender.blocking_send(vec![Piece::Findings(findings.into())])?;
         self.sender.end_with(catalog.finish(self.sent_bytes, missing))?;
         problems.extend(unchecked);
         Ok(Totals { files: kept - 1, problems, ..self.totals })

@@ -1,14 +1,9 @@
 //! The last stage: writes the root, which makes the tree a version of its key. The grid's answer is the acknowledgement.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures::{FutureExt, TryStreamExt};
 use gridvault_api::{self as api, Completeness, Deletion, Facts, Kind, Retention, Root, SignedTime, WriteOrder};
 
-use super::{
-    options::{Backup, PutOptions},
-    send::Sent,
-};
+use super::{options::Backup, scan::findings::Findings, send::Sent};
 use crate::{Change, Error, Result, error::invalid, roots, session::MAX_TRIES, upload::Upload};
 
 pub(super) struct Commit<'a> {
@@ -17,10 +12,11 @@ pub(super) struct Commit<'a> {
 }
 
 impl Commit<'_> {
-    pub async fn run(&self, tree: &Sent<'_>) -> Result<Root> {
+    /// `findings` are those that the source has told in its stream.
+    pub async fn run(&self, tree: &Sent<'_>, findings: Findings) -> Result<Root> {
         let Backup { session, key, options, .. } = self.backup;
         let (mut receipt, carried) = tree.ready_to_commit().await?;
-        let mut facts = self.facts(receipt.subtree.bytes);
+        let mut facts = self.facts(findings, receipt.subtree.bytes);
         // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
         if let Some(started) = options.started.filter(|it| it.elapsed() > roots::START_SLACK)
             && options.began.get().is_none()
@@ -67,31 +63,16 @@ impl Commit<'_> {
         Err(Error::EXPIRED)
     }
 
-    /// Call this after the stream has ended, since only then is it known what it held.
-    fn facts(&self, bytes: u64) -> Facts {
+    fn facts(&self, mut findings: Findings, bytes: u64) -> Facts {
         let Backup { session, options, .. } = self.backup;
-        let PutOptions { kind, progress, uptime, .. } = options;
-        let completeness =
-            if progress.has_omissions.load(Relaxed) { Completeness::Incomplete } else { Completeness::Complete };
-        let has_files = (*kind == Kind::Directory).then(|| !progress.has_no_files.load(Relaxed));
+        findings.add(options.findings.clone());
         let epoch = session.client.gateways.epoch();
-        let order = uptime.map(|read| read());
-        let order = order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 });
-        let new_percent = Some(progress.new_percent_of(bytes).min(100));
-        let has_no_mounts = progress.has_no_mounts.load(Relaxed);
-        let hash = |name: &Vec<u8>| self.upload.sealer.name(name).0.last_chunk().copied();
+        let order = options.uptime.map(|read| read());
         Facts {
-            missing_mounts: progress.missing_mounts.lock().iter().filter_map(hash).map(u64::from_le_bytes).collect(),
-            completeness,
-            has_files,
-            has_no_mounts,
-            has_no_dead_bytes: progress.has_no_dead_bytes.load(Relaxed),
             place: options.place,
-            mount_above: progress.mount_above.load(Relaxed),
-            order,
-            new_percent,
-            doubt: *progress.doubt.lock(),
-            ..Facts::of(*kind)
+            order: order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 }),
+            new_percent: Some(options.progress.new_percent_of(bytes).min(100)),
+            ..findings.into_facts(options.kind, &self.upload.sealer)
         }
     }
 

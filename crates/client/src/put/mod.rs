@@ -108,8 +108,7 @@ impl Client {
         source: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
         options: PutOptions,
     ) -> Result<Stored> {
-        let pieces = source.map(|piece| piece.map(Piece::Data));
-        self.put_from(key, Source::blocking(self, pieces, options.progress.clone()), None, options).await
+        self.put_from(key, Source::blocking(self, source, options.progress.clone()), None, options).await
     }
 
     /// Like [`Self::put`], for a file that several cores can read at once. `read` takes an offset and a length, and may
@@ -265,11 +264,11 @@ async fn back_up(
     if let Err(Error::Input(_)) = stored {
         keeper.keep_at_last().await;
     }
-    let tree = stored?;
+    let (tree, findings) = (stored?, rest.findings());
     let ending = async {
         match &options.heal {
             Some(root) => check_healed(backup, root, &tree).boxed().await.map(|()| root.clone()),
-            None => Commit { backup, upload }.run(&tree).await,
+            None => Commit { backup, upload }.run(&tree, findings).await,
         }
     };
     // From here a renewal error must not cancel the root request, because the request's outcome would then be unknown.

@@ -12,7 +12,10 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use gridvault_api::{Key, Kind, Retention, Root, Series, SignedTime, Until, Version};
 use gridvault_block::Salt;
 
-use super::{base::candidates::BaseHint, scan::source::Piece};
+use super::{
+    base::candidates::BaseHint,
+    scan::{findings::Findings, source::Piece},
+};
 use crate::{Cache, Progress, session::Session};
 
 #[derive(Clone, Debug, Default)]
@@ -55,6 +58,8 @@ pub struct PutOptions {
     /// Without it, the backup takes the salt of its likeliest base.
     pub salt: Option<Salt>,
     pub kind: Kind,
+    /// What is known of the source beforehand. It can add to that with a [`Piece::Findings`].
+    pub findings: Findings,
     /// The series that the backup belongs to, if that is not [`Series::of`] its key.
     pub series: Option<Series>,
     /// See [`gridvault_api::Facts::place`].

@@ -6,6 +6,7 @@ mod chains;
 mod deltas;
 mod disks;
 mod faults;
+mod findings;
 mod grid;
 mod homes;
 mod random;

@@ -299,9 +299,9 @@ async fn put_input(
     }
     let kind = about.file_type();
     let is_unproved = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
-    let (is_heal, options) = (options.heal.is_some(), PutOptions { is_unproved, ..options });
+    let (is_heal, mut options) = (options.heal.is_some(), PutOptions { is_unproved, ..options });
     let trouble = (is_unproved && options.replace).then(|| {
-        options.progress.distrust(gridvault_api::Doubt::UntrustedPipe);
+        options.findings.doubt = Some(gridvault_api::Doubt::UntrustedPipe);
         anyhow::anyhow!(
             "the older versions of {} are kept, since a pipe does not tell whether its writer has failed; name the \
              writer after --, or pass --trust-pipe",

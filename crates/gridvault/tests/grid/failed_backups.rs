@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridvault_api::{BlockApi, Health, QueryIntent, RequestId, Retention, RootRequest};
-use gridvault_client::{Client, Options, Piece, PutOptions};
+use gridvault_client::{Client, Findings, Options, Piece, PutOptions};
 
 use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, rot, send, wait_until};
 
@@ -220,7 +220,8 @@ async fn any_writer_can_mark_its_stream_as_incomplete() {
     let (host, gateway) = (gridvault_os::OsHost::current(), Arc::new(grid.gateway()));
     let client = Client::new(host, vec![grid.endpoint()], move |_| Ok(gateway.clone()), Options::default());
     let put = async |replace| {
-        let pieces = futures::stream::iter([Piece::Data("half".into()), Piece::Omission].map(Ok));
+        let omission = Piece::Findings(Findings { has_omissions: true, ..Findings::default() }.into());
+        let pieces = futures::stream::iter([Piece::Data("half".into()), omission].map(Ok));
         client.put_pieces(&key, pieces, PutOptions { replace, ..PutOptions::default() }).await
     };
     assert!(put(true).await.is_err());

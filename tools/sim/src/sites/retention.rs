@@ -8,7 +8,7 @@ use gridvault_api::{
     AdminCommand, DEFAULT_DOMAIN, Deletion, DomainChange, Doubt, PolicyEdit, Role, Root,
     expiry::{Inquiry, Judge, NamedRules, Policy, TimeZone},
 };
-use gridvault_client::{Client, PutOptions, SyncOptions};
+use gridvault_client::{Client, Findings, PutOptions, SyncOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -145,16 +145,21 @@ impl Run<'_> {
         backup.is_unproved = is_unproved;
         record.lock().backups.push(backup);
         let metadata = place.to_le_bytes().to_vec().into();
-        let options =
-            PutOptions { metadata, replace: replaces, is_unproved, uptime: Some(uptime), ..PutOptions::default() };
-        match flaw {
-            Some(Flaw::Torn) => options.progress.distrust(Doubt::KeptChanging),
+        let findings = match flaw {
+            Some(Flaw::Torn) => Findings::of_doubt(Doubt::KeptChanging),
             Some(Flaw::LacksMount(mount)) => {
-                options.progress.distrust(Doubt::MountMissing);
-                options.progress.name_missing_mounts(vec![vec![mount]]);
+                Findings { missing_mounts: vec![vec![mount]], ..Findings::of_doubt(Doubt::MountMissing) }
             }
-            None => {}
-        }
+            None => Findings::default(),
+        };
+        let options = PutOptions {
+            metadata,
+            findings,
+            replace: replaces,
+            is_unproved,
+            uptime: Some(uptime),
+            ..PutOptions::default()
+        };
         let key = key(&if is_joint { format!("{series}{place}") } else { series.into() });
         let client = if may_be_a_thiefs { &self.appender } else { &self.writer };
         if client.put_bytes(&key, self.site.data(100), options).await.is_ok() {

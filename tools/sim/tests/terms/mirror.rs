@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join;
 use gridvault_api::{AdminCommand, Amendment, DEFAULT_DOMAIN, DomainChange, Doubt, ListRequest, Role, Until, Version};
-use gridvault_client::{PutOptions, SyncOptions, Synced, Wholeness};
+use gridvault_client::{Findings, PutOptions, SyncOptions, Synced, Wholeness};
 use gridvault_sim::{ProcessFault, Site, Sites};
 use tokio::time::sleep;
 
@@ -290,8 +290,7 @@ fn r23_a_follower_keeps_the_last_copy_of_a_key_whose_other_version_it_does_not_r
 fn r23_a_mirror_gives_up_no_copy_for_a_worse_one_while_the_source_has_one_as_good() {
     sites().run(async |first, second| {
         for doubt in [Doubt::KeptChanging, Doubt::KeptChanging, Doubt::MountMissing] {
-            let options = PutOptions::default();
-            options.progress.distrust(doubt);
+            let options = PutOptions { findings: Findings::of_doubt(doubt), ..PutOptions::default() };
             first.client.put_bytes(&key("db"), first.data(100), options).await.unwrap();
         }
         sync(first, second).await;

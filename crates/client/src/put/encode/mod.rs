@@ -129,7 +129,7 @@ impl<'a> Encoder<'a> {
         matches!(leaf.body, Body::Content(_)) && leaf.subtree().height.has_deltas() && is_in_base
     }
 
-    /// [Seals](seal) the leaves of the `segments`, except those whose blocks need not be sent since they `are_stored`.
+    /// [Seals](seal()) the leaves of the `segments`, except those whose blocks need not be sent since they `are_stored`.
     pub async fn seal_all(&self, segments: Vec<&mut Segment>, are_stored: impl Fn(&Address) -> bool + Sync) {
         let is_due = |leaf: &&mut Leaf| leaf.child().is_none_or(|child| !are_stored(&child.address));
         let due = segments.into_iter().map(|segment| Vec::from_iter(segment.leaves.iter_mut().filter(is_due)));

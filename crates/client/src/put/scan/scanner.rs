@@ -111,7 +111,7 @@ impl Scanner {
                 Piece::Zeros(zeros) if chunker.takes_as_a_leaf(zeros) => leaves.push(zeros.clone()),
                 Piece::Data(data) | Piece::Zeros(data) => chunker.push_with(data.clone(), &mut leaves, first_leaf),
                 Piece::Cut | Piece::Leaf(_) | Piece::Stored(_) => chunker.finish_with(&mut leaves, first_leaf),
-                Piece::Omission | Piece::NoFiles | Piece::NoMounts => {}
+                Piece::Findings(_) => {}
             }
             let mut recalls = recalls.drain(..);
             cuts.extend(leaves.drain(..).map(|leaf| Cut::Leaf(leaf, recalls.next().flatten())));

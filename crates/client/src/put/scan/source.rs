@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 
+use super::findings::Findings;
 use crate::{Client, Error, Options, Progress, Result, session::MAX_TRIES, tree::Child};
 
 /// What a source yields.
@@ -32,15 +33,8 @@ pub enum Piece {
     /// A stored subtree to reuse, as [`Client::subtrees_for_ranges`] finds it. If the grid no longer has it, the put
     /// fails as expired.
     Stored(Child),
-    /// Says that the source had to leave something out. The version is then marked as [incomplete], and may replace
-    /// no other.
-    ///
-    /// [incomplete]: gridvault_api::Root::is_incomplete
-    Omission,
-    /// Adds no bytes, and says that this directory holds nothing but directories.
-    NoFiles,
-    /// See [`gridvault_api::Facts::has_no_mounts`].
-    NoMounts,
+    /// Adds no bytes.
+    Findings(Box<Findings>),
 }
 
 /// A piece without data counts as this many bytes towards the size of a job.
@@ -95,10 +89,11 @@ impl<'a> Source<'a> {
 
     pub fn blocking(
         client: &Client,
-        pieces: impl Iterator<Item = io::Result<Piece>> + Send + 'static,
+        data: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
         progress: Arc<Progress>,
     ) -> Self {
-        let input = Input::new(stream::iter(pieces), client.options.job_bytes(), progress);
+        let input =
+            Input::new(stream::iter(data.map(|data| data.map(Piece::Data))), client.options.job_bytes(), progress);
         Self::Blocking { input: Arc::new(Mutex::new(input)), has_ended: Arc::default() }
     }
 
@@ -116,6 +111,14 @@ impl<'a> Source<'a> {
             first.is_last = second.is_last;
         }
         Ok(first)
+    }
+
+    /// Call this once the source has ended, since only then has it told all.
+    pub fn findings(&self) -> Findings {
+        match self {
+            Self::Stream(input) => input.findings.clone(),
+            Self::Blocking { .. } | Self::Seekable { .. } => Findings::default(),
+        }
     }
 
     async fn read_portion(&mut self, client: &Client) -> Result<Portion> {
@@ -192,6 +195,7 @@ pub(crate) struct Input<'a> {
     has_ended: bool,
     job_bytes: usize,
     progress: Arc<Progress>,
+    findings: Findings,
 }
 
 /// The input of one chunking job.
@@ -228,7 +232,14 @@ impl<'a> Input<'a> {
         job_bytes: usize,
         progress: Arc<Progress>,
     ) -> Self {
-        Self { source: Box::pin(source), rest: Bytes::new(), has_ended: false, job_bytes, progress }
+        Self {
+            source: Box::pin(source),
+            rest: Bytes::new(),
+            has_ended: false,
+            job_bytes,
+            progress,
+            findings: Findings::default(),
+        }
     }
 
     async fn next(&mut self) -> Result<Portion> {
@@ -239,9 +250,7 @@ impl<'a> Input<'a> {
                 self.has_ended = !matches!(piece, Some(Ok(_)));
                 match piece.transpose().map_err(Error::Input)? {
                     Some(Piece::Data(data)) => self.rest = data,
-                    Some(Piece::NoMounts) => self.progress.has_no_mounts.store(true, Relaxed),
-                    Some(Piece::NoFiles) => self.progress.has_no_files.store(true, Relaxed),
-                    Some(Piece::Omission) => self.progress.has_omissions.store(true, Relaxed),
+                    Some(Piece::Findings(more)) => self.findings.add(*more),
                     Some(Piece::Leaf(data)) => {
                         let is_repeat = matches!(pieces.last(), Some(Piece::Leaf(last)) if ptr::eq(&**last, &*data));
                         bytes += if is_repeat { MARK_BYTES } else { data.len().max(MARK_BYTES) };

@@ -1,0 +1,60 @@
+//! What a source has found out about its data, which its version's [`Facts`] then say.
+
+use gridvault_api::{Completeness, Doubt, Facts, Kind};
+
+use crate::sealer::Sealer;
+
+/// A source may tell several, which add up.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// The source had to leave something out. The version is then marked as [incomplete], and may replace no other.
+    ///
+    /// [incomplete]: gridvault_api::Root::is_incomplete
+    pub has_omissions: bool,
+    /// This directory holds nothing but directories.
+    pub has_no_files: bool,
+    /// See [`Facts::has_no_mounts`].
+    pub has_no_mounts: bool,
+    /// See [`Facts::has_no_dead_bytes`].
+    pub has_no_dead_bytes: bool,
+    /// See [`Facts::mount_above`].
+    pub mount_above: u8,
+    /// The version is stored as distrusted, so that it takes the place of no good one. The gravest doubt counts.
+    pub doubt: Option<Doubt>,
+    /// The version is stored with a hash of each name. See [`Facts::missing_mounts`].
+    pub missing_mounts: Vec<Vec<u8>>,
+}
+
+impl Findings {
+    pub fn of_doubt(doubt: Doubt) -> Self {
+        Self { doubt: Some(doubt), ..Self::default() }
+    }
+
+    pub(crate) fn add(&mut self, more: Self) {
+        self.has_omissions |= more.has_omissions;
+        self.has_no_files |= more.has_no_files;
+        self.has_no_mounts |= more.has_no_mounts;
+        self.has_no_dead_bytes |= more.has_no_dead_bytes;
+        self.mount_above = self.mount_above.max(more.mount_above);
+        self.doubt = self.doubt.max(more.doubt);
+        self.missing_mounts.extend(more.missing_mounts);
+    }
+
+    pub(crate) fn into_facts(self, kind: Kind, sealer: &Sealer) -> Facts {
+        let Self { has_omissions, has_no_files, has_no_mounts, has_no_dead_bytes, mount_above, doubt, missing_mounts } =
+            self;
+        let are_too_many = missing_mounts.len() > Facts::MAX_MISSING_MOUNTS;
+        let names = if are_too_many { vec![missing_mounts.concat()] } else { missing_mounts };
+        let hash = |name: &Vec<u8>| sealer.name(name).0.last_chunk().copied();
+        Facts {
+            completeness: if has_omissions { Completeness::Incomplete } else { Completeness::Complete },
+            has_files: (kind == Kind::Directory).then_some(!has_no_files),
+            has_no_mounts,
+            has_no_dead_bytes,
+            mount_above,
+            doubt,
+            missing_mounts: names.iter().filter_map(hash).map(u64::from_le_bytes).collect(),
+            ..Facts::of(kind)
+        }
+    }
+}
