@@ -2,6 +2,8 @@
 
 use std::{
     fs,
+    io::{self, Write},
+    net::TcpStream,
     process::{Child, Command, Stdio},
 };
 
@@ -64,11 +66,14 @@ impl Prometheus {
     /// Waits until the expression gives a series.
     #[track_caller]
     pub fn sees(&self, expression: &str) {
-        wait_until(expression, || {
-            let mut query = Command::new("promtool");
-            query.args(["query", "instant", "--format=json", &format!("http://{}", self.address), expression]);
-            serde_json::from_slice::<Vec<Value>>(&query.output().unwrap().stdout).is_ok_and(|found| !found.is_empty())
-        });
+        // To start `promtool` for each look would take a whole core.
+        let query = String::from_iter(expression.bytes().map(|byte| format!("%{byte:02X}")));
+        let look = || {
+            let mut connection = TcpStream::connect(&self.address).ok()?;
+            connection.write_all(format!("GET /api/v1/query?query={query} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+            serde_json::from_str::<Value>(io::read_to_string(connection).ok()?.split_once("\r\n\r\n")?.1).ok()
+        };
+        wait_until(expression, || look().is_some_and(|reply| !reply["data"]["result"][0].is_null()));
     }
 }
 
