@@ -272,6 +272,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)
 - 3494 [An erasure names the versions that keep deleted bytes](3494-an-erasure-names-the-versions-that-keep-deleted-bytes.md)
 - 3520 [A command succeeds only once its rule holds](3520-a-command-succeeds-once-its-rule-holds.md)
+- 3521 [A report is a lower bound, or says "unknown"](3521-a-report-is-a-lower-bound.md)
 
 ## Testing
 

@@ -287,7 +287,6 @@ impl Active {
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);
         map.loss_suspected = self.losses.review(&map, &health_view);
-        map.doubts_last_batches = placement::doubts_last_batches(&map, &health_view);
         let unnoted = watch.reports.values().map(|report| &report.unnoted);
         map.failed_reads = FailedReads::next(&map, |supernode| health_view.survey(supernode), unnoted);
         let is_blind = is_blind(&map, &health_view);

@@ -134,9 +134,6 @@ pub struct Map {
     pub erasure: Epoch,
     /// For each [`Slot::absent_owner`], since when it has had a stand-in, by the guarded time.
     pub absent_since_ms: BTreeMap<DiskId, u64>,
-    /// Some supernode has had four slots behind at once, and may still have a last batch that cannot be read. Those disks
-    /// may have been rolled back, so their lack of the batch does not show that it was never acknowledged (R6).
-    pub doubts_last_batches: bool,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may

@@ -33,7 +33,7 @@ pub struct Args {
     dismiss: Vec<String>,
     /// Accept that jobs may have been lost with an abandoned supernode. Check `--all` and `token list` first
     // Off by default, since a lost job that has stopped is never named again. Turn it on once each has been checked
-    // (journal 2461).
+    // (journal 3521).
     #[arg(long, conflicts_with_all = ["problems", "all", "json", "dismiss"])]
     dismiss_lost: bool,
     #[command(flatten)]

@@ -36,7 +36,6 @@ pub fn form(
         collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
         scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
         loss_suspected: false,
-        doubts_last_batches: false,
         absent_since_ms: Default::default(),
         failed_reads: Default::default(),
         cuts: Vec::new(),

@@ -38,7 +38,6 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
     for other in &live[1..] {
         map.collection.epoch = map.collection.epoch.max(other.collection.epoch);
         map.time = map.time.max(other.time);
-        map.doubts_last_batches |= other.doubts_last_batches;
         map.collection.audit_failed |= other.collection.audit_failed;
         Arc::make_mut(&mut map.access).merge(&other.access);
         map.failed_reads.merge(&other.failed_reads);

@@ -31,7 +31,7 @@ pub use formation::form;
 pub use handover::{closing_position, finish_handovers, hand_over, may_close, may_hand_over, rescue_handover};
 pub use health_view::{HealthView, Holding, Keepers};
 pub use layout::Layout;
-pub use loss::{Losses, doubts_last_batches, may_hide_a_batch};
+pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refresh};
 pub use merge::merge;
 pub use preview::preview;

@@ -9,7 +9,7 @@ use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
     map::{Holder, Map, Membership, NodeId, NodeInfo, Slot, Supernode},
-    placement::{HealthView, Keepers, may_hide_a_batch},
+    placement::{HealthView, Keepers},
     report::{DiskReport, PossibleLoss, Spread, Survey},
 };
 
@@ -91,7 +91,9 @@ pub fn margins(map: &Map, health_view: &HealthView) -> Margins {
     if all().any(|it| health_view.survey(it).is_some_and(|survey| survey.lost_blocks > 0)) {
         return Margins::default();
     }
-    if all().any(|it| health_view.may_have_lost_blocks(map, it) || may_hide_a_batch(map, it, health_view)) {
+    // The end of a term drops a batch that any disk can refute. So one that is kept may have been acknowledged (R6).
+    let hides_a_batch = |survey: &Survey| survey.has_short_batch || survey.unconfirmed_blocks > 0;
+    if all().any(|it| health_view.survey(it).map_or(map.loss_suspected, hides_a_batch)) {
         return Margins { are_unknown: true, ..Margins::default() };
     }
     let holdings: Vec<_> = all().flat_map(|supernode| health_view.holdings(supernode)).collect();

@@ -93,7 +93,6 @@ impl From<Map7> for Map {
             time: map.time,
             erasure: map.erasure,
             absent_since_ms: map.absent_since_ms,
-            doubts_last_batches: map.loss_suspected,
         }
     }
 }
@@ -168,7 +167,6 @@ impl From<Map6> for Map {
             time: added.time.into(),
             erasure: added.erasure,
             absent_since_ms: BTreeMap::new(),
-            doubts_last_batches: loss_suspected,
         }
     }
 }

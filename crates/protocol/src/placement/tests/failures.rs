@@ -561,21 +561,11 @@ fn a_host_may_fail_with_backups_going_on_only_if_twelve_nodes_and_a_coordinator_
 }
 
 #[test]
-fn an_undecided_batch_leaves_no_margin_once_four_slots_may_lack_it() {
-    for (is_unproven, margin) in [(false, 1), (true, 0)] {
+fn a_last_batch_leaves_the_margin_unknown_if_too_few_disks_have_it_or_it_cannot_be_read() {
+    for (is_short, unreadable_blocks, margin) in [(false, 0, 3), (true, 0, 0), (false, 1, 0)] {
         let mut grid = Grid::new(alike(0..12));
-        let Supernode { prefix, leader, slots, .. } = grid.first();
-        let [one, other, wiped, old] = [1, 2, 3, 4].map(|step| (usize::from(leader) + step) % slots.len());
-        let gone = Holder { disk: DiskId(99), ..slots[wiped].owner };
-        for dead in [one, other] {
-            grid.kill(slots[dead].owner.node);
-        }
-        let now = &mut grid.map.supernodes.get_mut(&prefix).unwrap().slots;
-        now[wiped].previous_owners.push(gone);
-        now[old].unproven = is_unproven;
-        let unheard = vec![(one as u8, slots[one].owner), (other as u8, slots[other].owner), (wiped as u8, gone)];
         let survey = first_survey(&mut grid);
-        (survey.undecided, survey.has_short_batch, survey.unheard) = (true, true, unheard);
-        assert_eq!(grid.status().margin.nodes, margin);
+        (survey.undecided, survey.has_short_batch, survey.unconfirmed_blocks) = (true, is_short, unreadable_blocks);
+        assert_eq!((grid.status().margin.nodes, grid.status().margin_unknown), (margin, margin == 0));
     }
 }
