@@ -76,10 +76,10 @@ export function size(bytes) {
   return `${rounded(bytes / 1024 ** power)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'][power]}`;
 }
 
-export function duration(seconds) {
+export function duration(seconds, round = Math.round) {
   const units = [[86400, 'day'], [3600, 'hour'], [60, 'minute']];
   const [length, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, 'second'];
-  return count(Math.round(seconds / length), unit);
+  return count(round(seconds / length), unit);
 }
 
 // In the viewer's time zone. A lock may outlast the last date that a browser knows.

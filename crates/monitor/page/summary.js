@@ -96,6 +96,8 @@ function showHealth(status) {
   const or = () => html('span', { class: 'faint' }, 'or');
   const margins = ({ nodes, hosts, racks }, tones) => html('div', { class: 'margins' },
     margin(nodes, 'node', tones[nodes]), or(), margin(hosts, 'host'), or(), margin(racks, 'rack'));
+  const verdict = status.health === 'unavailable' && !status.cannot_tell ? 'Nothing'
+    : (status.cannot_tell || status.margin_unknown) && 'Not known';
   const fewest = SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
   const cell = (_, at) => html('i', { class: at < fewest && (fewest < NEEDED ? 'bad' : at < NEEDED ? 'data' : 'good') });
   document.title = `${word} · Gridvault`;
@@ -106,12 +108,12 @@ function showHealth(status) {
       html('p', {}, meaning, ' ', status.writable ? 'Writes are taken.' : html('b', { class: 'bad' }, 'Some writes must wait.')),
       html('ul', {}, advice(status).map(line => html('li', {}, withCode(line))))),
     html('div', {},
-      heading('Can still lose at least'),
-      status.margin_unknown ? html('div', { class: 'margins' }, html('b', { class: 'warn' }, 'Not known')) : [
+      heading(verdict ? 'Can still lose' : 'Can still lose at least'),
+      verdict ? html('div', { class: 'margins' }, html('b', { class: tone === 'bad' ? tone : 'warn' }, verdict)) : [
         margins(status.margin, ['bad', 'warn', 'warn']),
         html('p', { class: 'faint' }, 'at once, and still read every backup'),
-        margins(status.write_margin, ['warn']),
-        html('p', { class: 'faint' }, 'and still take new backups'),
+        status.writable && margins(status.write_margin, ['warn']),
+        status.writable && html('p', { class: 'faint' }, 'and still take new backups'),
       ]),
     html('div', {},
       heading('Weakest block'),
@@ -145,7 +147,7 @@ function showRepair(status) {
   const left = status.pending_bytes;
   const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
-  const time = status.seconds_left ? `, for at least ${duration(status.seconds_left)}` : '';
+  const time = status.seconds_left ? `, for at least ${duration(status.seconds_left, Math.floor)}` : '';
   show('repair', heading('Repair and growth'),
     status.obstacle ? figure('Blocked', left ? `with ${size(left)} left` : '', 'bad')
       : left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),

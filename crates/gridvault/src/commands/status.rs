@@ -175,7 +175,6 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     };
     let mut rows = vec![
         ("Health", headline(status)),
-        ("May lose", margin(status)),
         ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
         ("Backups", format!("{logical}; {compressed} deduplicated and compressed ({blocks}); {stored} on disk")),
         (
@@ -185,14 +184,13 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         ("Garbage", format!("{waiting} waiting to be freed; garbage collection {round}")),
         ("Budget", format!("{}/s a node for repair, rebalancing and scrubbing", size(status.budget_bytes_per_second))),
     ];
-    if !status.margin_unknown {
-        rows.insert(2, ("", format!("at least {}, and still take new backups", words(status.write_margin))));
-    }
+    rows.splice(1..1, ["May lose", ""].into_iter().zip(margins(status)));
     let splitting = status.supernodes.iter().filter(|one| one.splitting).count() + status.planned.splits as usize;
     let moving = status.supernodes.iter().map(|one| one.moving_slots).sum::<u32>() + status.planned.moves;
     if splitting > 0 || moving > 0 {
         let (splitting, moving) = (count(splitting, "supernode"), count(moving as usize, "slot"));
-        let left = status.seconds_left.filter(|left| *left > 0).map(|left| format!("; at least {} more", time(left)));
+        let left =
+            status.seconds_left.filter(|left| *left > 0).map(|left| format!("; at least {} more", least_time(left)));
         rows.push(("To do", format!("{splitting} to split, {moving} to move or rebuild{}", left.unwrap_or_default())));
     }
     rows.extend(delay(status).map(|why| ("Repair", why)));
@@ -221,14 +219,23 @@ fn words(Margin { nodes, hosts, racks }: Margin) -> String {
     format!("{nodes}, {hosts} or {racks}")
 }
 
-fn margin(status: &Status) -> String {
+/// What may fail with restores going on and, if anything may, with backups going on too.
+fn margins(status: &Status) -> Vec<String> {
+    let only = |words: &str| vec![words.to_owned()];
     match status.margin_unknown {
-        true if status.unconfirmed_blocks > 0 => {
-            "unknown: an interrupted write may have been acknowledged, and cannot be read; `gridvault gc` finds out"
-                .into()
-        }
-        true => "unknown, until the leaders have found that every block can be read".into(),
-        false => format!("at least {}, and still restore every backup", words(status.margin)),
+        _ if status.cannot_tell => only("unknown"),
+        _ if status.health == Health::Unavailable => only("nothing: some data cannot be read as it is"),
+        true if status.unconfirmed_blocks > 0 => only(
+            "unknown: an interrupted write may have been acknowledged, and cannot be read; `gridvault gc` finds out",
+        ),
+        true => only("unknown, until the leaders have found that every block can be read"),
+        false => vec![
+            format!("at least {}, and still restore every backup", words(status.margin)),
+            match status.writable {
+                true => format!("at least {}, and still take new backups", words(status.write_margin)),
+                false => "but some new backups are not taken as it is".into(),
+            },
+        ],
     }
 }
 
@@ -264,6 +271,13 @@ fn overdue_collection(status: &Status, now: Duration) -> Option<String> {
 
 fn time(seconds: u64) -> indicatif::HumanDuration {
     indicatif::HumanDuration(Duration::from_secs(seconds))
+}
+
+/// A lower bound must not be rounded up.
+fn least_time(seconds: u64) -> String {
+    let units = [(86_400, "day"), (3600, "hour"), (60, "minute")];
+    let (length, unit) = units.into_iter().find(|(length, _)| seconds >= 2 * length).unwrap_or((1, "second"));
+    count((seconds / length) as usize, unit)
 }
 
 fn percent(part: u64, whole: u64) -> u128 {
@@ -410,12 +424,19 @@ mod tests {
 
     #[test]
     fn the_margin_is_said_for_restores_and_for_backups_or_else_to_be_unknown() {
-        let status = Status { margin: Margin { nodes: 3, hosts: 1, racks: 0 }, ..grid(12) };
+        let status = Status { margin: Margin { nodes: 3, hosts: 1, racks: 0 }, writable: true, ..grid(12) };
         let shown = render(&status, false);
         assert!(shown.contains("at least 3 nodes, 1 host or 0 racks, and still restore"), "{shown}");
         assert!(shown.contains("at least 0 nodes, 0 hosts or 0 racks, and still take new backups"), "{shown}");
         let shown = render(&Status { margin_unknown: true, ..grid(12) }, false);
         assert!(shown.contains("unknown") && !shown.contains("at least"), "{shown}");
+        assert!(!render(&Status { health: Health::Unavailable, ..status.clone() }, false).contains("still restore"));
+        assert!(!render(&Status { writable: false, ..status }, false).contains("still take"));
+    }
+
+    #[test]
+    fn the_least_time_that_work_takes_is_rounded_down() {
+        assert_eq!([1, 119, 10_799].map(least_time), ["1 second", "119 seconds", "2 hours"]);
     }
 
     #[test]

@@ -187,7 +187,7 @@ async fn the_grid_view_gives_lower_bounds_for_reads_for_writes_and_for_the_time_
     let page = open("?grid", TOKEN, "page-of-margins.png").await;
     let text = String::from_iter(page.split('<').filter_map(|part| Some(part.split_once('>')?.1)));
     let margins = "2nodesor2hostsor2racksat once, and still read every backup2nodesor2hostsor1rackand still take new";
-    assert!(text.contains(margins) && text.contains("left, for at least 3 hours"), "{text}");
+    assert!(text.contains(margins) && text.contains("left, for at least 2 hours"), "{text}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
