@@ -1,7 +1,7 @@
 //! Rebalancing: plans the splits, slot moves and changes of leader that would even out the grid's load.
 //!
 //! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that ends up lighter than the
-//! old disk was. Each move is a strict improvement, so plans converge and never undo one another.
+//! old disk was, or has the room that the old one lacks. Each move is a strict improvement, so plans converge and never undo one another.
 
 use std::{
     cell::OnceCell,
@@ -71,6 +71,7 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
     if map.supernodes.values().any(|it| is_narrow(map, it.prefix) && health_view.contents(it).is_none()) {
         planner.plan.unsure_moves = planner.plan.moves.len() - needed;
     }
+    planner.relieve_full_disks();
     planner.split_the_large(map);
     planner.split_for_more_slots(map);
     planner.split_the_coarse(map);
@@ -355,6 +356,29 @@ impl Planner<'_> {
             }
             best.map(|(_, best_move)| best_move)
         })
+    }
+
+    /// A full disk stops all backups, and may be full at a load that others bear: slots differ in size, and so does what
+    /// disks set aside. It gives away its smallest slot that another disk has room for, and has none to take that back.
+    fn relieve_full_disks(&mut self) {
+        if !self.plan.is_empty() || self.layout.is_rebalancing {
+            return;
+        }
+        let is_full = |holder: &Holder| self.health_view.disk(*holder).is_some_and(|disk| disk.full);
+        for from in Vec::from_iter(self.movable.keys().copied().filter(is_full)) {
+            let mut slots = self.movable[&from].clone();
+            slots.sort_by_key(|(prefix, _)| self.health_view.slot_footprint(*prefix));
+            let choice = slots.into_iter().find_map(|(prefix, index)| {
+                let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
+                let fits = |to: Holder, disk: &Disk| {
+                    let is_spread =
+                        self.layout.crowding(&vacancy, to.node) <= self.layout.crowding(&vacancy, from.node);
+                    (is_spread && self.can_take(to, disk, prefix)).then_some(())
+                };
+                Some((prefix, index, self.layout.choose(&vacancy, prefix, fits)?))
+            });
+            choice.into_iter().for_each(|(prefix, index, to)| self.shift(prefix, index, to));
+        }
     }
 
     /// Splits the supernodes that are too large. Metadata counts too, or a supernode of tiny blocks, pointer blocks or

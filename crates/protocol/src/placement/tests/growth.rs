@@ -197,3 +197,21 @@ fn a_second_drain_does_not_count_on_a_node_that_is_down() {
     });
     assert_eq!(outcomes, [true, false, true]);
 }
+
+#[test]
+fn a_full_disk_in_a_level_grid_gives_one_slot_to_a_disk_that_has_room_if_there_is_one() {
+    for others_have_room in [true, false] {
+        let mut grid = Grid::new(alike(0..16));
+        grid.settle();
+        let full = grid.first().slots[0].owner;
+        for node in Vec::from_iter(grid.up.keys().copied()) {
+            let disk = grid.disk(node);
+            disk.full = node == full.node;
+            if disk.full || !others_have_room {
+                disk.used_bytes = disk.limit_bytes;
+            }
+        }
+        let givers = Vec::from_iter(plan(&grid.map, &grid.health_view()).moves.iter().map(|step| step.from));
+        assert_eq!(givers, Vec::from_iter(others_have_room.then_some(full)));
+    }
+}
