@@ -303,6 +303,21 @@ fn r23_deletions_follow_neither_past_a_lock_nor_from_a_partial_listing_or_an_aba
 }
 
 #[test]
+fn r23_an_original_does_not_follow_the_deletion_of_its_copy() {
+    sites().run(async |first, second| {
+        for _ in 0..2 {
+            first.back_up("db", &first.data(100)).await;
+        }
+        sync(first, second).await;
+        second.client.remove(&key("db"), Some(Version(1))).await.unwrap();
+
+        let reports = second.sync_to(first, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap();
+        assert_eq!(numbers(&first.versions().await), [1, 2]);
+        assert!(reports.is_empty(), "{reports:?}");
+    });
+}
+
+#[test]
 fn what_the_targets_policy_would_delete_is_not_copied() {
     sites().run(async |first, second| {
         let keep = api::expiry::Policy { last: 2, ..Default::default() };
