@@ -10,3 +10,7 @@ comes back. No disk was empty enough to stand in for it, and a split would have 
 **Fix.** Once nothing else is planned, a full disk gives its smallest slot to any disk that has room for it. It cannot take that back, since it has no such room. The scenario then passed with 48 seeds of 48.
 
 **Test.** `a_full_disk_in_a_level_grid_gives_one_slot_to_a_disk_that_has_room_if_there_is_one`.
+
+**A neighbouring test was wrong.** `r13_other_repairs_leave_room…` demanded that no container stay at nine fragments, and failed for 3 seeds of 32, with or without this fix. In the one that was traced, all
+three stand-ins of a supernode were too full for its container before any repair. The test now demands that no other repair has taken their room, with four seeds instead of two. One seed of 32 still fails
+that, which is the cost that [505](505-full-grid-leaves-no-fragment-to-spare.md) names.

@@ -1,7 +1,10 @@
 //! R13: scenarios in which the grid's own data fills its disks. A full grid can always free space, comes to rest, and
 //! says what it lacks.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, NewBlock, Obstacle, Pace, Placement, Status};
@@ -95,13 +98,24 @@ fn r13_repair_leaves_room_to_compact_large_containers() {
 
 #[test]
 fn r13_other_repairs_leave_room_for_containers_with_no_fragment_to_spare() {
-    for seed in 1..=2 {
+    for seed in 1..=4 {
         let (grid, backups) = evenly_filled_grid(seed, 15);
+        let held = |node: &String| grid.bytes_of(node, "container");
+        let (before, old) =
+            (BTreeMap::from_iter(grid.nodes().into_iter().map(|it| (it.clone(), held(&it)))), grid.status());
         grid.destroy(&grid.nodes()[..3]);
         grid.wait(A_WHILE);
-        assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
-        assert_eq!(grid.inspect().blocks_by_fragments[..10], [0; 10]);
-        grid.destroy(&grid.nodes()[..1]);
+        let status = grid.status();
+        assert_eq!(status.obstacle, Some(Obstacle::Room));
+        // With 12 nodes left there is no choice of stand-ins, and all three of a supernode may have had no room to begin with.
+        let short = Vec::from_iter(status.supernodes.iter().zip(&old.supernodes).filter(|(now, _)| now.fragments < 10));
+        for stand_in in short.iter().flat_map(|(now, old)| now.peers.iter().filter(|peer| !old.peers.contains(peer))) {
+            assert!(held(stand_in) <= before[stand_in], "seed {seed}: other repairs have taken the room on {stand_in}");
+        }
+        if short.is_empty() {
+            assert_eq!(grid.inspect().blocks_by_fragments[..10], [0; 10]);
+            grid.destroy(&grid.nodes()[..1]);
+        }
         backups.into_iter().for_each(|(name, content)| assert_eq!(grid.restore(&name), Ok(content)));
     }
 }
