@@ -9,7 +9,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from ..grid import LocalGrid
-from ..machine import GB, MB, Broken
+from ..machine import GB, MB, Broken, peak_memory_bytes
 from .clients import TICKS_A_SECOND
 from .disks import KINDS, WAYS, Costs, HardDisks, total
 from .marks import WINDOW_SECONDS, Night, Status
@@ -79,8 +79,12 @@ class Watch:
     def cpu_share(self, first: Sample, last: Sample) -> float:
         return (last.busy_cpu_seconds - first.busy_cpu_seconds) / (last.time - first.time) / len(self.cores)
 
-    def explain(self, night: Night, disks: int) -> list[str]:
-        samples = self.between(night.start, night.start + night.seconds)
+    def explain(self, night: Night, disks: int, day: float = 3600) -> list[str]:
+        """Small disks invite gains that large ones would not give: a cache in the nodes' memory, and work that is put off
+        until the `day`. So it shows both."""
+        dawn = night.start + night.seconds
+        samples, later = self.between(night.start, dawn), self.between(dawn, dawn + day)
+        afterwards = total(later[-1].costs - later[0].costs, "ns") / 1e9
         steps = samples[::WINDOW_SECONDS] if len(samples) > WINDOW_SECONDS else [samples[0], samples[-1]]
         backups = [it for record in night.records for it in record.backups]
         if not backups:
@@ -98,15 +102,16 @@ class Watch:
             f"arms busy: mean {statistics.fmean(shares):.0%}, busiest {max(shares):.0%}, longest queue "
             f"{max(queued for it in samples for _, queued in it.loads.values()):.1f} s; busiest % each {WINDOW_SECONDS} s "
             + " ".join(f"{100 * max(arm_shares(*pair)):.0f}" for pair in pairwise(steps)),
-            f"a GB: {total(costs, 'ns') / 1e9 / gigabytes:.1f} arm s, {total(costs, 'seeks') / gigabytes:.0f} seeks. "
-            "Arm s/seeks/MB:",
+            f"a GB: {total(costs, 'ns') / 1e9 / gigabytes:.1f} arm s, {total(costs, 'seeks') / gigabytes:.0f} seeks; "
+            f"{afterwards / gigabytes:.1f} arm s more in the {later[-1].time - later[0].time:.0f} s after. Arm s/seeks/MB:",
             *(f"  {way} {by_kind(costs, way, gigabytes)}" for way in WAYS),
             f"{len(backups)} backups read {read / GB:.1f} GB: {sum(it.new_bytes for it in backups) / read:.1%} new, "
             f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
             f"CPU: {self.cpu_share(samples[0], samples[-1]):.0%} of {len(self.cores)} cores, "
             f"{max(self.cpu_share(*pair) for pair in pairwise(steps)):.0%} at most; "
             f"s a GB: clients {of_clients:.1f}, generator {of_generator:.1f}, grid {cpu - of_clients - of_generator:.1f}; "
-            f"{min(it.free_memory for it in samples) / GB:.0f} GB free",
+            f"{min(it.free_memory for it in samples) / GB:.0f} GB free; "
+            f"largest node {max(map(peak_memory_bytes, self.grid.pids('node').values())) / MB:.0f} MB",
             f"generator: the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late",
         ]
 
