@@ -46,6 +46,10 @@ into an empty trail, so plain dumps and directories without mounts cost no write
   With `--replace` it is not, since an unproved version replaces nothing, and the key's own versions have been compared.
 - I meant to skip a step whose key is already the newest. With quorums that is wrong: a home that missed another key's step
   would skip, and a reader could then take that other key for the newer.
+- I took "the last backup of the path" at its word, and wrote down as a limit that a job with `-x` hides a mount from another
+  job of that path. An independent test showed retention deleting the good night, which the last release had kept. Making the
+  exclusions part of the place would lose the guard whenever they change. So a place has two trails: of the path, and of the
+  path with those exclusions.
 - Two keys, as hints have, seemed enough. But whoever removes a week of incomplete versions would remove the expectation
   with them. So a trail has 8, and one that is full and leads to no checked version gives "unknown".
 - "The last backup of the path" failed two jobs with different secrets on every night, since neither can read the other's
@@ -68,7 +72,6 @@ mount's point needs `--allow-empty` once.
 ## What stays
 
 Without `--series`, nothing links two backups whose keys and paths both differ in a number. `backup` says so whenever it
-stores mounts and has none to compare. A job that leaves a mount out hides it from another job of the same path, if that one's
-keys make a new series each night. The patterns for times of day stay too, for bases and for a restore's substitutes.
+stores mounts and has none to compare. The patterns for times of day stay too, for bases and for a restore's substitutes.
 
 **Tests.** `crates/gridvault/tests/grid/series.rs`, the last two of `sealed.rs`, and `tools/sim/tests/trails.rs`.

@@ -41,7 +41,8 @@ pub struct Facts {
     pub is_unproved: bool,
     /// Set in a copy whose original was still on probation, until an amendment [vouches](crate::Amendment::vouches) for it.
     pub awaits_source: bool,
-    /// A hash of the machine and the path from which a directory was read, if its writer says.
+    /// Where a directory was read, if its writer says: 8 bytes of a hash of the machine and the path, and 8 of one that also
+    /// covers what was left out.
     pub place: Option<[u8; 16]>,
 }
 

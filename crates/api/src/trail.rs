@@ -11,11 +11,14 @@ use crate::{Facts, Key, Kind, Serial, Series};
 
 /// A trail remembers this many keys.
 pub const MAX_STEPS: usize = 8;
+/// So much of a place stands for its machine and path.
+const PATH_BYTES: usize = 8;
 
-/// The [`Facts::place`] of the directory at this path on this machine.
-pub fn place_of(machine: &[u8], path: &[u8]) -> [u8; 16] {
+/// The [`Facts::place`] of the directory at this path on this machine, for a backup that leaves out what `scope` says.
+pub fn place_of(machine: &[u8], path: &[u8], scope: &[u8]) -> [u8; 16] {
     let (mut hasher, mut place) = (blake3::Hasher::new_derive_key("gridvault place"), [0; 16]);
-    hasher.update(blake3::hash(machine).as_bytes()).update(path).finalize_xof().fill(&mut place);
+    hasher.update(blake3::hash(machine).as_bytes()).update(path).finalize_xof().fill(&mut place[..PATH_BYTES]);
+    hasher.update(&[0]).update(scope).finalize_xof().fill(&mut place[PATH_BYTES..]);
     place
 }
 
@@ -29,6 +32,14 @@ pub enum Trail {
 }
 
 impl Trail {
+    /// That of all backups of the place's path, and that of those which leave the same out. Without the second, a job that
+    /// leaves a mount out would hide it from one that does not.
+    pub fn both_of(place: [u8; 16]) -> [Self; 2] {
+        let mut path = place;
+        path[PATH_BYTES..].fill(0);
+        [path, place].map(Self::Place)
+    }
+
     pub fn homes(&self, domain: Domain) -> Homes {
         let (context, name) = match self {
             Self::Series(series) => ("gridvault trail of a series", series.as_str().as_bytes()),

@@ -190,15 +190,8 @@ impl Backup<'_> {
         if self.options.put.refuse_empty {
             let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
             let adding = async {
-                let (series, place) =
-                    Predecessors::find(&reads.client, self.key, self.path, &self.options.put, &bases).await?;
-                expected.is_place_unknown = place.is_none();
-                expected.is_first = true;
-                for earlier in [series].iter().chain(&place) {
-                    expected.is_first &= earlier.roots.is_empty() && earlier.above.is_none();
-                    expected.add(&reads.client, earlier, at_hand).await?;
-                }
-                Ok::<_, Error>(())
+                let earlier = Predecessors::find(&reads.client, self.key, self.path, self.options, &bases).await?;
+                expected.add(&reads.client, &earlier, at_hand).await
             };
             expected.unknown = adding.await.err().map(|why| why.to_string());
         }
@@ -296,7 +289,7 @@ impl Backup<'_> {
             kind: gridvault_api::Kind::Directory,
             metadata: trust.into_metadata().into(),
             // The next backup of this path must look past one that has not been compared with the last.
-            place: (!mount_points.is_place_unknown).then(|| place_of(self.path)),
+            place: (!mount_points.is_place_unknown).then(|| place_of(self.path, self.options)),
             is_unproved: self.options.put.is_unproved || is_unproved,
             salt: previous.map(|(root, _)| root.salt),
             findings: Findings { mount_above: expected.unwrap_or(0), ..self.options.put.findings.clone() },

@@ -241,6 +241,11 @@ impl Exclusions {
         ))
     }
 
+    /// The patterns in their order, however they were written.
+    pub(crate) fn translations(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().flat_map(|rules| &rules.patterns).map(|(_, translation)| translation.as_str())
+    }
+
     /// Holds only for a name in a directory that is not excluded itself.
     pub(crate) fn excludes(&self, directory: &Path, name: &Path, is_directory: bool) -> bool {
         let Some(rules) = &self.0 else { return false };

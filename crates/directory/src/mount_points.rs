@@ -46,6 +46,8 @@ pub(crate) struct Expected {
 impl Expected {
     /// Adds what these backups expect.
     pub async fn add(&mut self, client: &Client, earlier: &Predecessors, previous: Option<&Previous>) -> Result<()> {
+        self.is_place_unknown = earlier.is_place_unknown;
+        self.is_first = earlier.roots.is_empty() && earlier.above.is_none();
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };

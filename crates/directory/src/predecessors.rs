@@ -1,37 +1,36 @@
 //! Finds the backups whose mounts a new one expects: the last of its series and, unless the series is stated, the last of
-//! the same machine and path. Trails name their keys, so nothing is listed but the versions of those.
+//! the same machine and path, and the last of those that left the same out. Trails name their keys, so nothing is listed but
+//! the versions of those.
 
 use std::{future::ready, path::Path};
 
-use futures::{TryStreamExt, future::try_join};
+use futures::{
+    TryStreamExt,
+    future::{try_join, try_join_all},
+};
 use gridvault_api::{Doubt, Key, Root, Steps, Trail};
-use gridvault_client::{Client, Error, PutOptions, Result};
+use gridvault_client::{Client, Error, Result};
 
 use crate::{
-    is_directory,
+    BackupOptions, is_directory,
     trust::{Trust, place_of},
 };
 
-/// The last backups of one series or place.
+/// The last backups of one trail, or of several.
 #[derive(Default)]
 pub(crate) struct Predecessors {
     /// The last that had its mounts checked, and any later ones.
     pub roots: Vec<Root>,
     /// The [`gridvault_api::Facts::mount_above`] of one of which only its step is left, or is in reach.
     pub above: Option<u8>,
+    /// The path's last backup is out of reach, and only the series' counts.
+    pub is_place_unknown: bool,
 }
 
 impl Predecessors {
     /// For a backup of the directory at `top`. `bases` are those that the grid has offered.
-    ///
-    /// Returns those of the series, and those of the place. If the series has one, it does without a place that is out of reach.
-    pub async fn find(
-        client: &Client,
-        key: &Key,
-        top: &Path,
-        put: &PutOptions,
-        bases: &[Root],
-    ) -> Result<(Self, Option<Self>)> {
+    pub async fn find(client: &Client, key: &Key, top: &Path, options: &BackupOptions, bases: &[Root]) -> Result<Self> {
+        let put = &options.put;
         let series = put.series_of(key);
         let (own, steps) =
             try_join(last_of_key(client, key, |_| true), client.trail_of_series(key, put.series.as_ref())).await?;
@@ -43,35 +42,35 @@ impl Predecessors {
             series.roots.extend(own.iter().filter(|it| !belongs(it)).cloned());
         }
         if put.series.is_some() {
-            return Ok((series, Some(Self::default())));
+            return Ok(series);
         }
-        let has_series = series.last_checked().is_some();
-        match Self::of_place(client, key, top, &own, bases, has_series).await {
-            Err(Error::TimedOut(_)) if has_series => Ok((series, None)),
-            place => Ok((series, Some(place?))),
+        // Of the other keys, only old backups are in no trail of a place.
+        let offered = bases.iter().filter(|root| root.key != *key && root.facts.place.is_none());
+        let (at_hand, has_series) = (Vec::from_iter(own.iter().chain(offered)), series.last_checked().is_some());
+        let trails = Trail::both_of(place_of(top, options));
+        match try_join_all(trails.map(|trail| Self::of_place(client, trail, top, &at_hand, has_series))).await {
+            Err(Error::TimedOut(_)) if has_series => Ok(Self { is_place_unknown: true, ..series }),
+            places => Ok(places?.into_iter().fold(series, Self::and)),
         }
     }
 
-    async fn of_place(
-        client: &Client,
-        key: &Key,
-        top: &Path,
-        own: &[Root],
-        bases: &[Root],
-        has_series: bool,
-    ) -> Result<Self> {
-        let place = place_of(top);
-        let of_place = client.trail(Trail::Place(place)).await?;
+    fn and(mut self, other: Self) -> Self {
+        self.roots.retain(|root| !other.roots.contains(root));
+        self.roots.extend(other.roots);
+        Self { above: self.above.into_iter().chain(other.above).filter(|steps| *steps > 0).min(), ..self }
+    }
+
+    async fn of_place(client: &Client, trail: Trail, top: &Path, at_hand: &[&Root], has_series: bool) -> Result<Self> {
+        let of_place = client.trail(trail.clone()).await?;
         // A backup from before disk format 12 has its place only in its metadata, and is in no such trail.
         let is_here = |root: &Root| match root.facts.place {
             _ if root.is_unfinished() => false,
-            Some(its) => its == place,
+            Some(place) => Trail::both_of(place).contains(&trail),
             None => !root.facts.is_unproved && Trust::of(client, root).is_some_and(|trust| trust.is_of(top)),
         };
         // Another job may back this directory up with another secret. It counts only if nothing else is known.
         let is_readable = |root: &Root| is_here(root) && (root.facts.seal.is_none() || client.unseal(root).is_ok());
-        let offered = bases.iter().filter(|root| root.key != *key && root.facts.place.is_none());
-        let at_hand = Vec::from_iter(own.iter().chain(offered).filter(|root| is_readable(root)).cloned());
+        let at_hand = Vec::from_iter(at_hand.iter().copied().filter(|root| is_readable(root)).cloned());
         let found = Self::along(client, &of_place, at_hand, is_readable).await?;
         if !has_series && found.last_checked().is_none() && of_place.0.iter().any(|(_, it)| it.is_sealed) {
             return Self::along(client, &of_place, Vec::new(), is_here).await;
@@ -82,7 +81,7 @@ impl Predecessors {
     /// Follows a trail until no step can be later than what has been found. `roots` are at hand.
     async fn along(client: &Client, steps: &Steps, roots: Vec<Root>, belongs: impl Fn(&Root) -> bool) -> Result<Self> {
         let directories = Vec::from_iter(steps.0.iter().filter_map(|(time, it)| Some((*time, &it.key, it.mounts?))));
-        let mut found = Self { roots, above: None };
+        let mut found = Self { roots, ..Self::default() };
         for &(time_ms, key, mounts) in &directories {
             if found.last_checked().is_some_and(|root| root.time_ms >= time_ms) {
                 break;

@@ -23,7 +23,7 @@ use gridvault_os::{Volume, uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MARK, Time,
+    BackupOptions, MARK, Time,
     inventory::{Inventory, Seen},
     items::Item,
 };
@@ -163,10 +163,12 @@ impl Trust {
     }
 }
 
-/// The [`gridvault_api::Facts::place`] of the directory at this absolute path.
-pub(crate) fn place_of(top: &Path) -> [u8; 16] {
+/// The [`gridvault_api::Facts::place`] of a backup of the directory at this absolute path.
+pub(crate) fn place_of(top: &Path, options: &BackupOptions) -> [u8; 16] {
     let (machine, top) = (names_of_this_machine().map(Option::unwrap_or_default), PathBuf::from_iter(top));
-    gridvault_api::place_of(&machine.join(&0), top.as_os_str().as_encoded_bytes())
+    let reach = if options.one_file_system { "one file system" } else { "all" };
+    let scope = Vec::from_iter([reach].into_iter().chain(options.exclusions.translations())).join("\0");
+    gridvault_api::place_of(&machine.join(&0), top.as_os_str().as_encoded_bytes(), scope.as_bytes())
 }
 
 fn this_machine() -> u64 {

@@ -46,6 +46,20 @@ fn a_key_keeps_its_mounts_when_it_gets_a_series_and_hides_none_of_another_series
 }
 
 #[test]
+fn a_job_that_leaves_a_mount_out_hides_it_from_no_other_and_new_exclusions_hide_none() {
+    let script = r#"
+        prepare() { mkdir -p $1/data; touch $1/motd; mount -t tmpfs none $1/data; touch $1/data/db; }
+        for flags in -x '--exclude data'; do
+            top=srv${flags:1:1}; prepare $top; gridvault backup $top/all/night-1 $top
+            # That is more than a trail remembers.
+            for hour in {1..9}; do gridvault backup $top/system/hour-$hour $top $flags; done
+            umount $top/data; gridvault backup $top/all/night-2 $top || echo $?
+        done
+        prepare web; gridvault backup web/night-1 web; umount web/data; gridvault backup web/night-2 web --exclude tmp || echo $?"#;
+    assert_prints(script, "1 1 1");
+}
+
+#[test]
 fn a_neighbours_first_backup_expects_no_mount() {
     let script = r#"
         mkdir -p one/media other/media; mount -t tmpfs none one/media; touch one/file one/media/file other/file

@@ -51,7 +51,9 @@ impl Trails<'_> {
             let step = NewStep { step, token: self.by.serial, time_ms, may_begin };
             // The versions of a single key need no trail.
             let series = series.clone().or(Some(unstated).filter(|series| series.as_key() != key));
-            let trails = Vec::from_iter(series.map(Trail::Series).into_iter().chain(facts.place.map(Trail::Place)));
+            let trails = Vec::from_iter(
+                series.map(Trail::Series).into_iter().chain(facts.place.into_iter().flat_map(Trail::both_of)),
+            );
             let adding = try_join_all(trails.iter().map(|trail| self.add(trail, &step)));
             let is_added = matches!(timeout(ADD_TIMEOUT, adding).await, Ok(Ok(_)));
             // Without a step that raises none, a guard at worst stays up for one more backup.
