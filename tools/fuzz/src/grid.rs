@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_api::{AdminCommand, Gateway, Grant, NewToken, Role, TokenKey, Until, Version};
+use gridvault_api::{AdminCommand, Gateway, Grant, NewToken, QueryIntent, Role, TokenKey, Until, Version};
 use gridvault_client::{Chunking, Client, Options, PutOptions};
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, form, rebuild};
 use gridvault_node::{Node, NodeConfig};
@@ -270,9 +270,9 @@ impl Grid {
         _ = self.client.list_all("", true).await;
         let gateway = self.machines[0].node.gateway();
         if let Ok(root) = self.client.look_up(&"c".parse().unwrap(), None).await
-            && let Ok(receipts) = gateway.query(vec![root.address]).await
+            && let Ok(answers) = gateway.query(vec![root.address], QueryIntent::Find).await
         {
-            _ = gateway.renew(receipts.into_iter().flatten().collect()).await;
+            _ = gateway.renew(answers.iter().filter_map(|it| it.receipt().copied()).collect()).await;
         }
         let operator = Process::new(&world, "operator");
         let network = tapped(&operator, self.tap.clone()).network;

@@ -6,7 +6,7 @@ use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
     AdminCommand, AdminReply, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest,
-    NewBlock, NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Until, Version,
+    NewBlock, NewToken, Pace, QueryIntent, RequestId, Result, Retention, Role, RootRequest, Serial, Until, Version,
 };
 use gridvault_block::{Address, Codec, Compressed, Epoch, Receipt, Salt};
 use gridvault_protocol::map::Settings;
@@ -179,10 +179,12 @@ impl Enemy<'_> {
                 assert!(gateway.renew(vec![forged]).await.is_err() || self.is_genuine(&forged));
                 self.write(vec![forged; 2], Compressed::raw(Bytes::new()), 1).await?;
             }
-            Call::Query(held, times) => drop(gateway.query(vec![self.held(held).address; times.count()]).await?),
+            Call::Query(held, times) => {
+                drop(gateway.query(vec![self.held(held).address; times.count()], QueryIntent::Find).await?)
+            }
             Call::Read(held, times) => {
                 let address = self.held(held).address;
-                if let Some(block) = gateway.read(vec![address; times.count()]).await?.pop() {
+                if let Some(block) = gateway.read(vec![address; times.count()], &|_| Ok(())).await?.pop() {
                     block.verify(Salt::default(), address).expect("P1: a read gives the right bytes");
                 }
             }
@@ -193,7 +195,8 @@ impl Enemy<'_> {
                 let mut shown = Vec::new();
                 for (held, times) in blocks.into_iter().take(3) {
                     let address = self.held(held).address;
-                    let block = gateway.read(vec![address]).await?.remove(0).verify(Salt::default(), address)?;
+                    let block =
+                        gateway.read(vec![address], &|_| Ok(())).await?.remove(0).verify(Salt::default(), address)?;
                     shown.extend(vec![block.into_block(); times.count()]);
                 }
                 if let (Some(child), Some(lie)) = (shown.first_mut().and_then(|it| it.children.first_mut()), lie) {
@@ -228,13 +231,19 @@ impl Enemy<'_> {
                     only_if,
                     ..RootRequest::new(RequestId([id; 16]), Epoch(epoch.get()), key(name), action)
                 };
-                gateway.write_root(request).await?;
+                gateway.commit(Vec::new(), request, &|| true).await?;
             }
             Call::Roots(held, keys) => {
                 let receipt = self.held(held);
                 for key in (0..keys % 8).map(key) {
                     let retain = Retention::of(receipt);
-                    gateway.write_root(RootRequest::new(RequestId([keys; 16]), receipt.epoch, key, retain)).await?;
+                    gateway
+                        .commit(
+                            Vec::new(),
+                            RootRequest::new(RequestId([keys; 16]), receipt.epoch, key, retain),
+                            &|| true,
+                        )
+                        .await?;
                 }
             }
             Call::LookUp(name, version) => {
@@ -276,13 +285,19 @@ impl Enemy<'_> {
                     .await?;
             }
             Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
-            Call::Announce(byte, times) => drop(gateway.announce(vec![Address([byte; 32]); times.count()]).await?),
+            Call::Announce(byte, times) => {
+                drop(gateway.query(vec![Address([byte; 32]); times.count()], QueryIntent::Announce).await?)
+            }
             Call::Lock { key: name, version, until: (at, time) } => {
                 let until =
                     if at { Until::At { time_ms: time.get() } } else { Until::After(Duration::from_secs(time.get())) };
                 let lock = gridvault_api::Action::Lock { version: Version(version.get()), until };
                 gateway
-                    .write_root(RootRequest::new(RequestId([time.0; 16]), self.held(Held(0)).epoch, key(name), lock))
+                    .commit(
+                        Vec::new(),
+                        RootRequest::new(RequestId([time.0; 16]), self.held(Held(0)).epoch, key(name), lock),
+                        &|| true,
+                    )
                     .await?;
             }
             Call::Amend { key: name, version, metadata, held_until } => {
@@ -297,12 +312,11 @@ impl Enemy<'_> {
                     vouches: held_until.0 % 5 == 0,
                 };
                 gateway
-                    .write_root(RootRequest::new(
-                        RequestId([held_until.0; 16]),
-                        self.held(Held(0)).epoch,
-                        key(name),
-                        amend,
-                    ))
+                    .commit(
+                        Vec::new(),
+                        RootRequest::new(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name), amend),
+                        &|| true,
+                    )
                     .await?;
             }
             Call::Token { name, role, confined, longest_lock, room, bear } => {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{AdminApi, AdminCommand, BlockApi, ListRequest, RequestId, RootRequest, Status};
+use gridvault_api::{AdminApi, AdminCommand, BlockApi, ListRequest, QueryIntent, RequestId, RootRequest, Status};
 use gridvault_block::{Address, Block, Domain, Epoch, ReceiptKey, Subtree};
 use gridvault_grpc::{Remote, proto};
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -115,16 +115,20 @@ pub fn run(input: &[u8]) {
         let (addresses, key) = (vec![Address([0; 32])], "key".parse().unwrap());
         match method {
             0 => drop(client.hello().await),
-            1 if manner & 2 != 0 => drop(client.announce(addresses).await),
-            1 => drop(client.query(addresses).await),
+            1 if manner & 2 != 0 => drop(client.query(addresses, QueryIntent::Announce).await),
+            1 => drop(client.query(addresses, QueryIntent::Find).await),
             2 => drop(client.write(Vec::new(), gridvault_api::Pace::Bulk).await),
             3 => drop(client.renew(Vec::new()).await),
             4 => drop(client.postpone(Epoch::FIRST).await),
-            5 => drop(client.read(addresses).await),
+            5 => drop(client.read(addresses, &|_| Ok(())).await),
             6 => {
-                let request =
-                    RootRequest::new(RequestId([0; 16]), Epoch::FIRST, key, gridvault_api::Deletion::Only(Version(1)));
-                drop(client.write_root(request).await);
+                let request = RootRequest::new(
+                    RequestId([0; 16]),
+                    Epoch::FIRST,
+                    key,
+                    gridvault_api::Deletion::Only(Default::default()),
+                );
+                drop(client.commit(Vec::new(), request, &|| true).await);
             }
             7 => drop(client.look_up(key, None).await),
             8 => drop(client.list(ListRequest::default()).await),
