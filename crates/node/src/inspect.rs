@@ -11,7 +11,7 @@ use gridvault_platform::{Files, Space};
 use gridvault_protocol::{
     checkpoint::Children,
     limits::Limits,
-    manifest::{ContainerId, Location},
+    manifest::{ContainerId, Location, Record},
     map::{DiskId, Map, Position, Term},
     prefix::Prefix,
     state::State,
@@ -122,6 +122,16 @@ impl Inspector {
         let log = Log::load(&self.volume, chain)?;
         let base = log.base.as_ref().map(|base| base.load(&run_reader(&self.volume, chain))).transpose()?;
         log.exists().then(|| log.replay(&self.volume, chain, base.unwrap_or_default())).transpose()
+    }
+
+    /// Whether the disk's log of `chain`, or the checkpoint that it follows, has a root in a format before 12.
+    pub fn has_old_roots(&self, chain: Prefix) -> io::Result<bool> {
+        let (log, read) = (Log::load(&self.volume, chain)?, run_reader(&self.volume, chain));
+        let base = log.base.as_ref().map(|base| base.rest(&base.open(&read)?, &read)).transpose()?;
+        let mut has_any = base.is_some_and(|state| state.converts_through > state.position);
+        let is_old = |record: &Record| matches!(record, Record::UntypedRoot(_) | Record::Root10(_) | Record::Root11(_));
+        log.scan(&self.volume, chain, log.start(), log.last(), |batch| has_any |= batch.records.iter().any(is_old))?;
+        Ok(has_any)
     }
 
     /// The children of every pointer block in `state`, which must have come from this disk's log of `chain`.

@@ -195,6 +195,11 @@ pub enum Record {
 pub type PossibleHolders = Arc<[(u8, DiskId)]>;
 
 impl Record {
+    /// Whether it changes what a root request is decided by, and is no decision itself. No request may follow it in its batch.
+    pub fn outdates_decisions(&self) -> bool {
+        matches!(self, Self::Advance { .. } | Self::SpreadCopies(_))
+    }
+
     /// Whether the record may change what a lookup or a listing finds.
     pub fn bears_on_lookups(&self) -> bool {
         matches!(

@@ -28,14 +28,6 @@ pub struct ExportArgs {
     // (journal 111). Off by default only because the disk must be named. Use it for all qcow2 disks (journal 1122).
     #[arg(long, value_name = "HOOK", num_args = 1.., conflicts_with_all = ["file", "command", "nbd", "base_version"])]
     export_with: Vec<OsString>,
-    /// Ignored, with a notice: the whole disk is read. Use --export-with
-    // Gains nothing. It keeps older jobs running, and right (journal 1122).
-    #[arg(long, value_name = "NAME", requires = "nbd", conflicts_with_all = ["file", "command", "export_with"])]
-    bitmap: Option<String>,
-    /// Ignored, like --bitmap
-    // As for `bitmap`.
-    #[arg(long, value_name = "NAME", requires = "nbd", conflicts_with_all = ["file", "command", "export_with"])]
-    checkpoint: Option<String>,
 }
 
 /// A disk that has been stored.
@@ -59,12 +51,6 @@ impl ExportArgs {
         read_all: bool,
         options: PutOptions,
     ) -> anyhow::Result<StoredDisk> {
-        if self.bitmap.is_some() || self.checkpoint.is_some() {
-            note(
-                "warning: the whole disk is read, since nobody can tell when a bitmap that was named by hand began; \
-                 to read only the changes, use --export-with",
-            );
-        }
         let putting = match &self.nbd {
             Some(uri) => put_whole(client, key, uri, options).await,
             None => put_with_hook(client, config, key, &self.export_with, read_all, options).await,

@@ -226,12 +226,12 @@ fn a_bitmap_that_was_named_by_hand_is_never_believed() {
     let grid = Grid::up("");
     create_disk(&grid, 16 * MIB, 16 * MIB);
     grid.shell("qemu-img bitmap --add disk.qcow2 n1").succeeds();
-    for (pattern, flags) in [(1, "--checkpoint n1"), (2, "--checkpoint n2 --bitmap n1")] {
+    for pattern in [1, 2] {
         qemu_io(&grid, [format!("write -P {pattern} 5M 4k")]);
         grid.shell("qemu-img bitmap --remove --add disk.qcow2 n1").succeeds();
         let server = Server::start(&grid, "-r -A -B n1");
-        let said = grid.run(&format!("put vm --nbd {URI} {flags}")).succeeds().stderr;
-        assert!(said.contains(FULL_READ) && said.contains("--export-with"), "{said}");
+        grid.run(&format!("put vm --nbd {URI} --bitmap n1")).exits(2);
+        grid.run(&format!("put vm --nbd {URI}")).succeeds();
         drop(server);
         assert_restores(&grid, "vm");
     }
@@ -341,7 +341,6 @@ fn a_server_that_is_absent_silent_or_failing_stores_nothing() {
     let _server = Server::start(&grid, "-r");
     assert!(put("").stderr.contains("cannot read the input"));
     assert!(grid.versions("vm").is_empty());
-    grid.run("put vm content --bitmap a").exits(2);
 }
 
 #[test]

@@ -2,7 +2,15 @@
 
 use std::fs;
 
-use crate::{expiring::faketime, harness::Grid};
+use gridvault_node::inspect::Inspector;
+use gridvault_os::OsDisk;
+use gridvault_platform::Disk;
+use serde_json::Value;
+
+use crate::{
+    expiring::faketime,
+    harness::{Grid, wait_until},
+};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
@@ -99,4 +107,78 @@ async fn the_dated_versions_of_an_old_grid_are_in_their_trail_once_it_has_settle
     let Ok(AdminReply::Steps(steps)) = reply else { panic!("{reply:?}") };
     let keys = std::collections::BTreeSet::from_iter(steps.0.iter().map(|(_, step)| step.key.as_str()));
     assert_eq!(Vec::from_iter(keys), ["dated/2020-01-01", "dated/2020-01-02", "dated/2020-01-03"]);
+}
+
+/// `interrupt COMMAND` starts the grid, and runs the command on its processes as soon as a new checkpoint is being written.
+const INTERRUPT: &str = r#"
+    interrupt() {
+        touch started
+        gridvault local up --dir grid &
+        until [ -n "$(find grid/data -name 'run-*' -newer started -print -quit)" ]; do sleep 0.01; done
+        pids=$(gridvault local ls --dir grid --json | jq '.[].pid // empty')
+        kill -STOP $pids
+        "$@"
+        kill -KILL $pids
+        kill $! || true
+        wait
+        gridvault local down --dir grid
+    }
+"#;
+const READ_ALL: &str = "locks_and_holds_stand";
+
+/// The nodes that have a root of an old format on a disk. A running node locks its disks, so copies are read, and `None` says
+/// that files changed meanwhile.
+fn nodes_with_old_roots(grid: &Grid) -> Option<Vec<String>> {
+    let copy = "rm -rf copy; mkdir copy; tar -C grid/data -cf copy.tar --exclude=ballast --exclude=overflow . && tar -C copy -xf copy.tar";
+    (grid.shell(copy).code == Some(0)).then_some(())?;
+    let mut nodes = Vec::new();
+    for node in (1..=13).map(|number| format!("node-{number:02}")) {
+        for disk in ["disk-1", "disk-2"].map(|disk| grid.path(&format!("copy/{node}/{disk}"))) {
+            let disk = Inspector::open(OsDisk::open(&disk).unwrap().files()).unwrap();
+            for chain in disk.chains() {
+                nodes.extend(disk.has_old_roots(chain).ok()?.then(|| node.clone()));
+            }
+        }
+    }
+    nodes.dedup();
+    Some(nodes)
+}
+
+/// `node-01` was down when the fixture's last backups were made, so its logs are shorter than the others.
+#[test]
+fn a_conversion_that_is_killed_leaves_nothing_old_in_the_end_even_on_a_disk_that_returns_later() {
+    let grid = unpacked("9d180e52");
+    assert_eq!(nodes_with_old_roots(&grid).unwrap().len(), 13);
+    let edit_members = |edit: &mut dyn FnMut(&mut Vec<Value>)| {
+        let mut record: Value = serde_json::from_slice(&fs::read(grid.path("grid/grid.json")).unwrap()).unwrap();
+        edit(record["members"].as_array_mut().unwrap());
+        fs::write(grid.path("grid/grid.json"), record.to_string()).unwrap();
+    };
+    let mut away = Vec::new();
+    edit_members(&mut |members| away.extend(members.extract_if(.., |member| member["name"] == "node-01")));
+    grid.shell(&format!("set -e; {INTERRUPT} interrupt true")).succeeds();
+
+    grid.local("up").succeeds();
+    wait_until("the grid is converted", || nodes_with_old_roots(&grid).is_some_and(|nodes| nodes == ["node-01"]));
+    grid.local("down").succeeds();
+    edit_members(&mut |members| members.append(&mut away));
+    grid.shell(&format!("/usr/bin/python3 -B '{FIXTURES}/test_fixture.py' {READ_ALL}")).succeeds();
+    wait_until("the old disk is converted", || nodes_with_old_roots(&grid).is_some_and(|nodes| nodes.is_empty()));
+}
+
+#[test]
+fn a_power_cut_during_the_conversion_loses_nothing() {
+    let script = format!(
+        r#"{INTERRUPT}
+        truncate -s 4G image; mkfs.ext4 -q image
+        mv grid/data data; mkdir grid/data; mount -o loop image grid/data; cp -a data/. grid/data; sync -f grid/data
+        interrupt python3 -c '
+import fcntl, os, struct
+EXT4_IOC_SHUTDOWN, NOLOGFLUSH = 0x8004587D, 2
+fcntl.ioctl(os.open("grid/data", os.O_RDONLY), EXT4_IOC_SHUTDOWN, struct.pack("I", NOLOGFLUSH))'
+        until umount grid/data; do sleep 0.1; done
+        mount -o loop image grid/data
+        /usr/bin/python3 -B '{FIXTURES}/test_fixture.py' {READ_ALL}"#
+    );
+    unpacked("c8cf75b0").shell_with_mounts(&script).map(|outcome| outcome.succeeds());
 }

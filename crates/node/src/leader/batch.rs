@@ -119,10 +119,8 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub fn is_complete(&self, limits: &Limits) -> bool {
-        // A block that followed `CloseContainer` in the same batch would open the container again. A root request that
-        // followed one of the others would be decided without it.
-        let ends_a_batch =
-            |it: &Record| matches!(it, Record::CloseContainer | Record::Advance { .. } | Record::SpreadCopies(_));
+        // A block that followed `CloseContainer` in the same batch would open the container again.
+        let ends_a_batch = |it: &Record| matches!(it, Record::CloseContainer) || it.outdates_decisions();
         self.weight >= limits.batch_bytes || self.records.last().is_some_and(ends_a_batch)
     }
 

@@ -328,6 +328,9 @@ impl Sequencer {
             acknowledged == Some(previous) && previous.term == term,
             "a batch of term {term} is built on {previous:?}, but the last acknowledged batch is {acknowledged:?}"
         );
+        let mut after_a_change = batch.records.iter().skip_while(|it| !it.outdates_decisions());
+        let is_outdated = after_a_change.any(|record| matches!(record, Record::Root(_)));
+        invariant!("R3", !is_outdated, "a root request was decided without an earlier record of its batch");
         for record in &batch.records {
             if let Record::Advance { epoch, .. } = *record {
                 invariant!("R17", epoch <= state.epoch().next(), "epoch {} would jump to {epoch}", state.epoch());

@@ -622,3 +622,13 @@ fn a_payload_larger_than_any_block_cannot_be_read() {
     let payload = Payload { compressed_bytes: u32::MAX, ..at(container(1, 0), 0).payload };
     assert!(postcard::from_bytes::<Payload>(&postcard::to_stdvec(&payload).unwrap()).is_err());
 }
+
+#[test]
+fn r6_a_last_batch_is_in_doubt_whatever_an_upgrade_adds_before_the_next_term() {
+    let mut chain = Chain::new();
+    chain.append([leaf(1, at(FIRST, 0))]);
+    let peers = Box::new([Holder { node: NodeId(0), disk: DiskId(0) }; SLOTS]);
+    let begin = Record::BeginTerm { prefix: Prefix::ALL, peers, previous_acknowledged: false };
+    chain.append_in(Term(2), vec![Record::RecallJobs, Record::Trail(TrailChange::CarriedOver), begin]);
+    assert_eq!(chain.damage(1), Some(Damage::Unconfirmed));
+}

@@ -134,7 +134,10 @@ impl DeleteRequest {
                     history if history.has_backups => return self.hide(caller, key, settings).await.map(Some),
                     // Conditional even if this request is not. A write that came in between may have been conditional,
                     // and then cannot be ordered after this deletion.
-                    history => (history.deletion_of_all().ok_or_else(conflict)?, Some(Condition::Newest(version))),
+                    history => match history.deletion_of_all() {
+                        Some(all) => (all, Some(Condition::Newest(version))),
+                        None => continue,
+                    },
                 },
                 Some(NULL) if History::up_to(caller, &object.root).await?.nulls.len() > 1 => {
                     return Err(s3_error!(InvalidRequest, "several versions were written as null; list their ids"));

@@ -430,3 +430,22 @@ fn r14_a_block_that_was_collected_after_its_receipt_had_expired_is_not_called_lo
     let answer = grid.call(&grid.nodes()[0], async |gateway| gateway.commit(Vec::new(), request, &|| true).await);
     assert_eq!(answer, Err(Error::NeverApplied));
 }
+
+/// The leader's invariant fails the run if a decision follows the end of an epoch in its batch.
+#[test]
+fn r3_a_root_request_that_waits_behind_the_end_of_an_epoch_is_decided_in_the_next() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (gateway, first) = (&grid.peers()[0], grid.epoch());
+    let collecting = grid.begin_command_at(gateway, gridvault_api::AdminCommand::Collect { audit: false });
+    let mut requests = Vec::new();
+    while grid.epoch() <= first.next() {
+        let (id, deletion) =
+            (RequestId((requests.len() as u128).to_le_bytes()), gridvault_api::Deletion::Only(Default::default()));
+        requests.push(grid.begin_root_at(gateway, RootRequest::new(id, grid.epoch(), key("absent"), deletion)));
+        grid.wait(Duration::from_millis(1));
+    }
+    grid.finish(collecting).unwrap();
+    for outcome in requests.into_iter().map(|request| grid.finish(request)) {
+        assert!(matches!(outcome, Ok(None) | Err(Error::NeverApplied)), "{outcome:?}");
+    }
+}
