@@ -4,7 +4,7 @@
 `domain set --require-secret`, a gateway that was cut off stored plain leaves ([2304](2304-a-domains-rule-was-acknowledged-before-it-was-in-force.md)).
 After `domain rm`, a request that had been held up made a version ([2453](bugs/2453-a-copy-landed-in-a-removed-domain.md)).
 
-Reading the other commands found more of the kind, and a scenario showed each before its cure. A lock, a quota and a revocation were acknowledged while a *leader* was out of
+Reading the other commands found more of the kind, and each now has a scenario. A lock, a quota and a revocation were acknowledged while a *leader* was out of
 the gateway's reach and lacked the map. The comment said that such a node "leads no supernode for long", which is false while the coordinator hears it. A gateway with an old map
 also stored blocks past a new quota, and could take a ticket to delete by an old policy.
 

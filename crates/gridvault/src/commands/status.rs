@@ -112,6 +112,7 @@ fn headline(status: &Status) -> String {
     }
     let work = match (status.settled, status.pending_bytes) {
         _ if status.ungoverned.is_some() => "but NOT GOVERNED".into(),
+        (true, _) if status.coordinator.is_none() => "but WITHOUT A COORDINATOR".into(),
         (true, _) => "settled".into(),
         (false, 0) => "not settled".into(),
         (false, bytes) => format!("{} to rebuild or move", size(bytes)),
@@ -446,6 +447,7 @@ mod tests {
 
     #[test]
     fn without_a_coordinator_backups_are_said_to_go_on_only_if_they_do() {
+        assert!(headline(&Status { settled: true, ..grid(14) }).contains("WITHOUT A COORDINATOR"));
         assert!(advice(&Status { writable: true, ..grid(14) }).unwrap().contains("so do backups"));
         assert!(advice(&Status { writable: false, ..grid(14) }).unwrap().contains("backups fail"));
     }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    AdminCommand, AdminReply, BUCKET_KEYS, Deletion, Displacement, DomainChange, Error, Facts, Grant, Kind,
+    AdminCommand, AdminReply, BUCKET_KEYS, Deletion, Displacement, DomainChange, Error, Facts, Grant, Key, Kind,
     ListRequest, RESERVED_KEYS, RequestId, Retention, Role, RootRequest, Version,
 };
+use gridvault_protocol::state::ADMIN_ADDRESS;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{leader::WriteRoot, peer::Append};
 
@@ -108,17 +109,25 @@ fn a_backup_that_is_held_up_throughout_a_removal_does_not_land_until_the_domain_
 
 #[test]
 fn a_domain_is_not_removed_while_a_version_of_it_is_on_its_way_to_the_disks() {
-    let grid = SimGrid::new(7, Shape::default());
+    let mut shape = Shape::default();
+    shape.settings.slots_per_node = 2;
+    let grid = SimGrid::new(7, shape);
     let acme = tenant(&grid, "acme", Role::Append);
-    let (guest, request) = late_request(&grid, &acme);
+    let (guest, mut request) = late_request(&grid, &acme);
+    // In the supernode of the names, the command would wait behind the batch anyway.
+    let home = |address| grid.map().supernode_of(&address).unwrap().prefix;
+    let mut keys = (0..100).map(|number| format!("db{number}").parse::<Key>().unwrap());
+    request.key = keys.find(|key| home(key.address()) != home(ADMIN_ADDRESS)).unwrap();
+    let held = home(request.key.address());
     let removal = AdminCommand::RemoveDomain { domain: acme.name.clone(), number: acme.domain };
     // The batches that follow the revocation must not be the ones that are held.
     grid.wait(Duration::from_secs(2));
-    grid.hold(Leg::Reply, |_, _: Append| true);
+    grid.hold(Leg::Reply, move |_, append: Append| append.shard.prefix == held);
     let backup = grid.begin_root_as(&spares(&grid)[1], guest, request);
     grid.wait(Duration::from_millis(300));
     let removal = grid.begin_command_at(&spares(&grid)[0], removal);
     grid.wait(Duration::from_millis(300));
+    assert!(grid.map().access.removed.contains(&acme.domain) && !backup.is_finished());
     grid.let_go();
     grid.finish(backup).unwrap();
     assert!(matches!(grid.finish(removal), Err(Error::Invalid(_))));
