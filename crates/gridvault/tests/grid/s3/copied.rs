@@ -194,9 +194,10 @@ fn a_mirror_deletes_no_bucket_and_names_the_command_that_does() {
     assert!(!sync().contains("bucket"));
     for (change, versions) in [delete, create, delete, create].into_iter().zip(2..) {
         python(&first, change);
-        assert_eq!(sync().matches("has deleted the bucket books").count(), 1);
+        let said = sync();
         python(&second, &"s3.put_object(Bucket='books', Key='a')\n".repeat(versions));
         assert_eq!(second.versions("books/a").len(), versions);
+        assert_eq!(said.matches("has deleted the bucket books").count(), 1);
         second.run("rm books/a").succeeds();
     }
     python(&first, "s3.delete_bucket(Bucket='plain')");
@@ -246,8 +247,9 @@ fn a_mirror_shows_a_deleted_object_again_only_if_its_source_does() {
     }
     python(&first, &purge("undone", "['DeleteMarkers']"));
     for _ in 0..2 {
-        assert!(sync().contains("kept to hide deleted objects 2"));
+        let said = sync();
         shows("['undone']");
+        assert!(said.contains("kept to hide deleted objects 2"), "{said}");
     }
     assert_eq!([second.versions("docs/free"), second.versions("docs/rewritten")], [vec![], vec![1, 2]]);
 }
