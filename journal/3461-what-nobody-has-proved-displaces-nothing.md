@@ -36,3 +36,12 @@ run, as a day with deleted originals is anyway. The source's time is read before
 A leader judged a joint series on the thread that answers heartbeats. With 200,000 keys healthy nodes counted as down, and
 each new leader began the same pass. The sorting, the verdict and the building of the requests now run where single keys
 already did.
+
+With 200,000 keys, `gc` then ended and no node counted as down. `scripts/bench/retention` took 6.1 s to delete 26 of 30 versions
+for 12,000 clients. That was one run of a development build, on a machine with a load average of about 30.
+
+## How the cures were checked
+
+Each scenario in `terms/unproved.rs` failed on the code before its cure, the random one at its first seed. One of them came from
+reading the mirror afterwards: it took an unproved copy for the last good one of a series. Five tests on real grids failed in a way
+that I had not foreseen: their harness gave every command a pipe as its input.
