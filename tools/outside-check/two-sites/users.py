@@ -329,7 +329,7 @@ def collector(rng):
         yield 15
         grid = rng.choice([A, A, B])
         done = call(grid, None, "gc", "gc", *rng.choice([[], [], ["--audit"], ["--erase"]]), timeout=120)
-        if grid is A and done["exit"] == 0:
+        if grid is A and (done["exit"] == 0 or "all else is erased" in done["stderr"]):
             ls(A, "policy", collected=done["start"])
         if rng.random() < 0.3:
             call(
