@@ -14,5 +14,5 @@ quietly at second sync --to first/client.toml
 mkdir shown; at first mount shown 2>/dev/null &
 eventually mountpoint -q shown
 by_mount=$(cat shown/dumps/db/latest)
-by_s3=$(s3 first <<<'print(s3.get_object(Bucket="dumps", Key="db")["Body"].read().decode())')
+by_s3=$(ahead_by 2h s3 first <<<'print(s3.get_object(Bucket="dumps", Key="db")["Body"].read().decode())')
 [[ "$by_mount $by_s3" != *tuesday* ]] || bug "the mount gives '$by_mount' and S3 '$by_s3', though wednesday is later"
