@@ -12,5 +12,5 @@ comes back. No disk was empty enough to stand in for it, and a split would have 
 **Test.** `a_full_disk_in_a_level_grid_gives_one_slot_to_a_disk_that_has_room_if_there_is_one`.
 
 **A neighbouring test was wrong.** `r13_other_repairs_leave_room…` demanded that no container stay at nine fragments, and failed for 3 seeds of 32, with or without this fix. In the one that was traced, all
-three stand-ins of a supernode were too full for its container before any repair. The test now demands that no other repair has taken their room, with four seeds instead of two. One seed of 32 still fails
+three stand-ins of a supernode were too full for its container before any repair. The test now demands that they lack the room and that no other repair has taken it, and that two of its four seeds leave no such container. One seed of 32 still fails
 that, which is the cost that [505](505-full-grid-leaves-no-fragment-to-spare.md) names.
