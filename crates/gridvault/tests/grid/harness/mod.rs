@@ -8,7 +8,9 @@ mod slow_link;
 
 use std::{
     cell::RefCell,
+    collections::BTreeSet,
     fs::{self, File},
+    net::TcpListener,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{self, Child, Stdio},
@@ -95,6 +97,7 @@ pub struct Grid {
     /// Stops the grid once its stdin is closed, which happens even if the test's process is killed.
     janitor: Child,
     _turn: Arc<File>,
+    _ports: Vec<TcpListener>,
 }
 
 impl Grid {
@@ -105,9 +108,20 @@ impl Grid {
         let mut janitor = process::Command::new("sh");
         janitor.args(["-c", r#"read _; "$0" local down --dir "$1/grid"; rm -rf "$1""#, BINARY]).arg(folder.path());
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        let grid = Self { janitor: janitor.spawn().unwrap(), folder, flags: flags.into(), _turn: turn };
+        let janitor = janitor.spawn().unwrap();
+        let mut grid = Self { janitor, folder, flags: flags.into(), _turn: turn, _ports: Vec::new() };
         grid.up_again();
+        grid._ports = grid.hold_its_ports();
         grid
+    }
+
+    /// A local grid takes runs of 64 ports, and only those of which none is in use. This holds the last of each. Else
+    /// another test's grid could take them while this one is down, and its clients' configurations would lead nowhere.
+    fn hold_its_ports(&self) -> Vec<TcpListener> {
+        let endpoints = self.processes().into_iter().flat_map(|process| process.endpoints);
+        let ports = endpoints.filter_map(|endpoint| endpoint.rsplit(':').next()?.parse::<u16>().ok());
+        let last_ports = BTreeSet::from_iter(ports.map(|port| port | 63));
+        last_ports.into_iter().filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).collect()
     }
 
     pub fn up_again(&self) {
