@@ -9,12 +9,12 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, NodeStatus, Planned, Root, Status};
+use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, Key, NodeStatus, Planned, Root, Status};
 use gridvault_client::Client;
 use gridvault_protocol::SLOTS;
 
 use super::{
-    console::{self, count, named, note, print, size},
+    console::{self, count, named, note, print, shown, size},
     remains,
     target::{DomainArg, Scope},
 };
@@ -52,11 +52,11 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
         client.execute(AdminCommand::FreeOrphans).await.context("cannot free the orphans")?;
     }
     let GcArgs { audit, erase, .. } = args;
-    let mut suspects = Vec::new();
+    let (mut suspects, mut uploads) = (Vec::new(), Vec::new());
     if erase {
         suspects = remains::suspects(client).await.context("cannot list the versions")?;
         free_unfinished(client).await.context("cannot free the unfinished backups")?;
-        free_surplus_parts(client).await.context("cannot free the parts of S3's uploads")?;
+        uploads = free_surplus_parts(client).await.context("cannot free the parts of S3's uploads")?;
     }
     let command = if erase { AdminCommand::Erase { audit } } else { AdminCommand::Collect { audit } };
     let admin_reply = client.execute(command).await.context("cannot start garbage collection")?;
@@ -77,7 +77,7 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
-    if erase { finish_erasing(&scope, &admin_reply, suspects).await } else { Ok(()) }
+    if erase { finish_erasing(&scope, &admin_reply, suspects, uploads).await } else { Ok(()) }
 }
 
 /// An unfinished backup keeps the blocks that it shares with a deleted version.
@@ -100,8 +100,9 @@ async fn free_unfinished(client: &Client) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// An S3 endpoint would sweep the parts of an upload that has ended only within an hour.
-async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
+/// An S3 endpoint would sweep the parts of an upload that has ended only within an hour. Returns the objects whose open
+/// uploads keep parts, which may be all that is left of a deleted object.
+async fn free_surplus_parts(client: &Client) -> anyhow::Result<Vec<Key>> {
     let upload_of = |root: &Root| gridvault_s3::upload_of(root);
     // An upload's record is written before its parts, so it is looked for after them.
     let parts: Vec<_> = client.list(gridvault_s3::PARTS, true).try_collect().await?;
@@ -109,14 +110,17 @@ async fn free_surplus_parts(client: &Client) -> anyhow::Result<()> {
     for part in parts.iter().filter(|part| !open.contains(&upload_of(part))) {
         client.delete(&part.key, Deletion::of(part)).await?;
     }
-    if !open.is_empty() {
-        note(format_args!("warning: the parts of {} are not erased", count(open.len(), "open S3 upload")));
-    }
-    Ok(())
+    let kept = parts.iter().map(upload_of).filter(|upload| open.contains(upload)).flatten();
+    Ok(Vec::from_iter(BTreeSet::from_iter(kept.map(|(object, _)| object))))
 }
 
 /// Waits until the files that splits and moves have left behind are gone too, and fails for what may not have been erased.
-async fn finish_erasing(scope: &Scope, collected: &AdminReply, suspects: Vec<Root>) -> anyhow::Result<()> {
+async fn finish_erasing(
+    scope: &Scope,
+    collected: &AdminReply,
+    suspects: Vec<Root>,
+    uploads: Vec<Key>,
+) -> anyhow::Result<()> {
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     let (began, patience) = (Instant::now(), SWEEP_TAKES.min(scope.client.options().timeout / 2));
     let is_over = |status: &Status| {
@@ -140,7 +144,8 @@ async fn finish_erasing(scope: &Scope, collected: &AdminReply, suspects: Vec<Roo
             count(status.lost_lists as usize, "lost list")
         );
     }
-    let mut left = Vec::new();
+    let upload = |object| format!("an open S3 upload of {} was not erased; abort or complete it", shown(object));
+    let mut left = Vec::from_iter(uploads.iter().map(upload));
     for node @ NodeStatus { name, failed_folders, kept_files, .. } in &status.nodes {
         left.extend(lacks_a_disk(node).then(|| format!("{name} is down or has a failed disk, which was not erased")));
         let may_keep_files = || format!("{name} may keep old files until the grid is healthy, and was not erased");

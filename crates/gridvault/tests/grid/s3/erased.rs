@@ -30,3 +30,22 @@ fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left()
     let said = grid.run("gc --erase").exits(1).stderr;
     assert!(said.contains("disk-2 on node-03") && said.contains("disk-1/set-aside/ on node-03"), "{said}");
 }
+
+/// A client has died in its first try to upload the object.
+#[test]
+fn an_erasure_fails_while_an_open_upload_may_keep_a_deleted_objects_bytes() {
+    let grid = Grid::up("--nodes 12");
+    let s3 = Shell::new(&grid);
+    s3.run(
+        "for n in $(seq 100); do head -c 999 /dev/urandom; printf PATIENT-4711; done >scan; aws s3 mb s3://scans
+         aws s3api create-multipart-upload --bucket scans --key scan --query UploadId --output text >id
+         aws s3api upload-part --bucket scans --key scan --upload-id $(cat id) --part-number 1 --body scan
+         aws s3 cp scan s3://scans/scan; aws s3 rm s3://scans/scan",
+    );
+    let holders = || grid.shell("grep -rl PATIENT-4711 grid/data").text();
+    let said = grid.run("gc --erase").exits(1).stderr;
+    assert!(said.contains("upload of scans/scan") && !holders().is_empty(), "{said}");
+    s3.run("aws s3api abort-multipart-upload --bucket scans --key scan --upload-id $(cat id)");
+    grid.run("gc --erase").succeeds();
+    assert_eq!(holders(), "");
+}
