@@ -18,7 +18,7 @@ use rustix::{
 };
 
 /// A thing that is not found this many times, and is there right after each, does not just come and go.
-const MAX_ATTEMPTS: usize = 4;
+pub(crate) const MAX_ATTEMPTS: usize = 4;
 
 /// Keeps the last directory open, since the next file is most likely in it too.
 pub(crate) struct Cursor<'a> {

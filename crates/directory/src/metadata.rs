@@ -12,6 +12,7 @@ use rustix::{
     io::Errno,
 };
 
+use crate::cursor::MAX_ATTEMPTS;
 use crate::{Attribute, Entry, File, Kind, Stamp, Time};
 
 /// Linux's limit for one attribute's value, and for the list of all names.
@@ -78,7 +79,15 @@ impl Handle<'_> {
     /// The attributes that can be read, and why any other cannot.
     pub fn attributes(self) -> (Arc<[Attribute]>, Option<io::Error>) {
         let mut attributes = Vec::new();
-        let failure = self.read_attributes(&mut attributes).err();
+        // One that is listed and then not found may have been removed, or its share may have failed. A new listing tells.
+        let mut failure = None;
+        for _ in 0..MAX_ATTEMPTS {
+            attributes.clear();
+            failure = self.read_attributes(&mut attributes).err();
+            if failure.as_ref().and_then(Errno::from_io_error) != Some(Errno::NODATA) {
+                break;
+            }
+        }
         attributes.sort_by(|a, b| a.name.cmp(&b.name));
         (if attributes.is_empty() { Arc::default() } else { attributes.into() }, failure)
     }
@@ -105,7 +114,6 @@ impl Handle<'_> {
             };
             match length {
                 Ok(length) => attributes.push(Attribute { name: name.into(), value: buffer[..length].into() }),
-                Err(Errno::NODATA) => {}
                 Err(error) => outcome = Err(error.into()),
             }
         }

@@ -16,11 +16,9 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Fingerprinter, LastCheck};
-use gridvault_os::{UncachedFile, has_nominal_size, stalls::watched};
+use gridvault_os::{FileSystem, UncachedFile, has_nominal_size, stalls::watched};
 use rustix::fs::{Advice, fadvise};
 
-/// The files in /sys claim this size, and may read differently each time. They are read in one call.
-const ATTRIBUTE_BYTES: u64 = 4096;
 const PIECE_BYTES: u64 = 2 << 20;
 
 /// An input as it was before the first read.
@@ -91,10 +89,11 @@ impl Steady {
                 file.seek(SeekFrom::Start(offset))?;
             }
         }
-        let is_attribute = before.blocks() == 0 && bytes <= ATTRIBUTE_BYTES;
-        let has_telling_times = before.is_file() && (is_attribute || gridvault_os::has_writers(file) == Some(false));
-        forget_cache(file, &before);
-        Ok(Self { before, bytes, first_reading: (!has_telling_times).then(FirstReading::new) })
+        // The files in /sys may read differently each time. They are read in one call.
+        let is_read_once =
+            before.is_file() && (has_nominal_size(file) || gridvault_os::has_writers(file) == Some(false));
+        forget_cache(file, &before)?;
+        Ok(Self { before, bytes, first_reading: (!is_read_once).then(FirstReading::new) })
     }
 
     /// Fails if a regular file has been written to, as when the next dump has begun to overwrite it.
@@ -152,7 +151,7 @@ impl SecondReading {
         let rows = first.rows.lock().expect("no holder panics");
         let (mut rows, mut covered) = (Vec::from_iter(rows.iter()), Vec::<Range<u64>>::new());
         rows.sort_by_cached_key(|&row| pieces_of(row).next().map(|piece| piece.start));
-        forget_cache(input.file(), &steady.before);
+        forget_cache(input.file(), &steady.before)?;
         for row in rows {
             let mut sum = 0;
             for Range { start, end } in pieces_of(row) {
@@ -208,10 +207,12 @@ fn piece_at(input: &UncachedFile, offset: u64, wanted: usize) -> io::Result<Byte
 }
 
 /// A device's page cache does not see what is written through a file system on it, a partition or a backing file.
-fn forget_cache(file: &File, about: &Metadata) {
-    if about.file_type().is_block_device() {
-        let _ = fadvise(file, 0, None, Advice::DontNeed);
+/// A share's does not see what is written on the server, and may hold zeros in place of what a short read left out.
+fn forget_cache(file: &File, about: &Metadata) -> io::Result<()> {
+    if about.file_type().is_block_device() || about.is_file() && !FileSystem::of(file).is_local() {
+        fadvise(file, 0, None, Advice::DontNeed)?;
     }
+    Ok(())
 }
 
 /// An input that ends early has shrunk, or its file system has failed.

@@ -137,3 +137,34 @@ fn put_stores_no_file_that_ends_before_its_size() {
         done"#;
     assert_prints(&(through_fuse(&format!("{FAILS}{HALF}")) + script), "1 1 1 1 1 1");
 }
+
+/// If the size is asked for during a short read, the kernel keeps it, and makes up the rest with zeros in its cache.
+#[test]
+fn put_stores_no_zeros_in_place_of_a_short_read() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        if self.fails(path): os.stat(path.replace("/real/", "/view/")); size //= 3
+        return os.pread(fh, size, offset)"#;
+    let script = r#"
+        for bytes in 3000 300000 5000000; do
+            head -c $bytes /dev/urandom >real/odd$bytes; : >failures; gridvault put dump view/odd$bytes
+            truncate -s 1 failures; gridvault put dump view/odd$bytes --replace || echo $?
+            gridvault get dump | cmp - real/odd$bytes
+        done"#;
+    let server = through_fuse(&format!("{FAILS}{quirks}")).replace("nothreads=True", "nothreads=False");
+    assert_prints(&(server + script), "1 1 1");
+}
+
+#[test]
+fn an_attribute_that_is_listed_and_not_found_is_read_again_or_named_as_missing() {
+    let quirks = r#"
+    def listxattr(self, path): return ["user.owner"] if path.endswith("/odd") else []
+    def getxattr(self, path, name, position=0):
+        if name != "user.owner": raise fusepy.FuseOSError(errno.ENODATA)
+        return self.unless_it_fails(path, errno.ENODATA) or b"alice""#;
+    let script = r#"
+        echo 1 >real/odd; truncate -s 1 failures; gridvault backup nas view; gridvault restore nas out
+        python3 -c 'import os; print(os.getxattr("out/odd", "user.owner").decode())'
+        truncate -s 1M failures; gridvault backup nas view || echo $?; gridvault files nas | grep -c 'missing.*odd.*attributes'"#;
+    assert_prints(&(through_fuse(&format!("{FAILS}{quirks}")) + script), "alice 1 1");
+}
