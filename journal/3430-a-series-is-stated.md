@@ -29,7 +29,7 @@ down with a probability of 16%.
 | The tokens that seal, in the map | It is free to read. But a gateway that is cut off has an old map and would answer "no", and each first seal would need a coordinator. |
 | A mark in every supernode | A plain backup would ask only its own. But the first sealed backup would need all of them, and 12,000 tokens would take 12,000 records in each. |
 | The last backup of a path in a file on the client | A container or a unit without a home loses it, in silence. |
-| **Three homes, of which writers and readers need two** | Chosen. One supernode that is down stops nothing, and 7% of names have two homes down in that outage. It costs three small calls for each question. |
+| **Three homes, of which writers and readers need two** | Chosen. One supernode that is down stops nothing, and 7% of names have two homes down in that outage. A question costs two small calls, and a third after half a second. Always asking all three took a dated directory's night to 60 calls, which a test forbids. |
 
 A *trail* holds the last 8 keys of a series or a path, in the table that hints use. The gateway adds the step before it
 sends the root, beside the commit check, so clients of the last release are noted too. If a step that raises a guard cannot

@@ -35,8 +35,11 @@ impl Predecessors {
         let (own, steps) =
             try_join(last_of_key(client, key, |_| true), client.trail_of_series(key, put.series.as_ref())).await?;
         let belongs = |root: &Root| root.series == series;
-        let mut series =
-            Self::along(client, &steps, own.iter().filter(|it| belongs(it)).cloned().collect(), belongs).await?;
+        // The bases mostly include last night's version, which then needs no lookup.
+        let offered = bases.iter().filter(|root| root.key != *key && is_directory(root) && !root.is_unfinished());
+        let at_hand = Vec::from_iter(own.iter().chain(offered));
+        let of_series = at_hand.iter().copied().filter(|root| belongs(root)).cloned().collect();
+        let mut series = Self::along(client, &steps, of_series, belongs).await?;
         // The key may have been of another series so far, and its versions are the ones that `--replace` deletes.
         if series.last_checked().is_none() {
             series.roots.extend(own.iter().filter(|it| !belongs(it)).cloned());
@@ -44,9 +47,7 @@ impl Predecessors {
         if put.series.is_some() {
             return Ok(series);
         }
-        // Of the other keys, only old backups are in no trail of a place.
-        let offered = bases.iter().filter(|root| root.key != *key && root.facts.place.is_none());
-        let (at_hand, has_series) = (Vec::from_iter(own.iter().chain(offered)), series.last_checked().is_some());
+        let has_series = series.last_checked().is_some();
         let trails = Trail::both_of(place_of(top, options));
         match try_join_all(trails.map(|trail| Self::of_place(client, trail, top, &at_hand, has_series))).await {
             Err(Error::TimedOut(_)) if has_series => Ok(Self { is_place_unknown: true, ..series }),
@@ -64,7 +65,6 @@ impl Predecessors {
         let of_place = client.trail(trail.clone()).await?;
         // A backup from before disk format 12 has its place only in its metadata, and is in no such trail.
         let is_here = |root: &Root| match root.facts.place {
-            _ if root.is_unfinished() => false,
             Some(place) => Trail::both_of(place).contains(&trail),
             None => !root.facts.is_unproved && Trust::of(client, root).is_some_and(|trust| trust.is_of(top)),
         };

@@ -11,12 +11,15 @@ use gridvault_wire::{
     Request,
     trails::{AddStep, HasSealed, MarkSealer, NewStep, OweStep, ReadTrail},
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::router::Router;
 
 /// How long a commit waits for its trails: about one failover.
 const ADD_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A reader asks the third home only if the first two take this long. A writer asks all at once.
+const HEDGE_AFTER: Duration = Duration::from_millis(500);
 
 /// Acts for one caller, in its own domain.
 pub(crate) struct Trails<'a> {
@@ -27,13 +30,16 @@ pub(crate) struct Trails<'a> {
 impl Trails<'_> {
     pub async fn read(&self, trail: &Trail) -> Result<Steps> {
         let request = |leader, home| ReadTrail { leader, by: self.by.clone(), home };
-        let answers = self.ask_quorum(trail.homes(self.by.domain), request, |_| false).await?;
+        let answers = self.ask_quorum(trail.homes(self.by.domain), HEDGE_AFTER, request, |_| false).await?;
         Ok(answers.into_iter().flat_map(|steps| steps.0).collect())
     }
 
     pub async fn has_sealed(&self) -> Result<bool> {
         let request = |leader, home| HasSealed { leader, home };
-        Ok(self.ask_quorum(Homes::of_token(self.by.serial), request, |is_marked| *is_marked).await?.contains(&true))
+        Ok(self
+            .ask_quorum(Homes::of_token(self.by.serial), HEDGE_AFTER, request, |is_marked| *is_marked)
+            .await?
+            .contains(&true))
     }
 
     /// Notes a new version of `key`. Its root must not be sent unless this has succeeded.
@@ -70,29 +76,36 @@ impl Trails<'_> {
     /// Once a token is marked, any one home's word for that is enough. So only its first sealed backup needs quorums.
     pub async fn mark(&self, token: Serial) -> Result<()> {
         let (ask, mark) = (|leader, home| HasSealed { leader, home }, |leader, home| MarkSealer { leader, home });
-        let marked = self.ask_quorum(Homes::of_marked_token(token), ask, |is_marked| *is_marked).await;
+        let marked = self.ask_quorum(Homes::of_marked_token(token), HEDGE_AFTER, ask, |is_marked| *is_marked).await;
         if !marked.is_ok_and(|answers| answers.contains(&true)) {
-            self.ask_quorum(Homes::of_token(token), mark, |_| false).await?;
-            _ = timeout(ADD_TIMEOUT, self.ask_quorum(Homes::of_marked_token(token), mark, |_| false)).await;
+            self.ask_quorum(Homes::of_token(token), Duration::ZERO, mark, |_| false).await?;
+            _ = timeout(ADD_TIMEOUT, self.ask_quorum(Homes::of_marked_token(token), Duration::ZERO, mark, |_| false))
+                .await;
         }
         Ok(())
     }
 
     pub async fn add(&self, trail: &Trail, step: &NewStep) -> Result<()> {
         let request = |leader, home| AddStep { leader, by: self.by.clone(), home, step: step.clone() };
-        self.ask_quorum(trail.homes(self.by.domain), request, |_| false).await.map(drop)
+        self.ask_quorum(trail.homes(self.by.domain), Duration::ZERO, request, |_| false).await.map(drop)
     }
 
-    /// Asks all homes, and returns once a quorum has answered, or one answer `is_final`.
+    /// Asks all homes, the last after `delay`, and returns once a quorum has answered, or one answer `is_final`.
     async fn ask_quorum<R: Request>(
         &self,
         homes: Homes,
+        delay: Duration,
         request: impl Fn(Leader, Address) -> R,
         is_final: impl Fn(&R::Reply) -> bool,
     ) -> Result<Vec<R::Reply>> {
         let (router, request) = (self.router, &request);
-        let ask = |home| router.retries().run(move || router.ask_leader_of(home, move |leader| request(leader, home)));
-        let (mut asked, mut answers) = (FuturesUnordered::from_iter(homes.0.map(ask)), Vec::new());
+        let ask = |(home, place)| async move {
+            if place == Homes::QUORUM && !delay.is_zero() {
+                sleep(delay).await;
+            }
+            router.retries().run(move || router.ask_leader_of(home, move |leader| request(leader, home))).await
+        };
+        let (mut asked, mut answers) = (FuturesUnordered::from_iter(homes.0.into_iter().zip(0..).map(ask)), Vec::new());
         let mut failure = None;
         while let Some(answer) = asked.next().await {
             match answer {
