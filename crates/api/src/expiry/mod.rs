@@ -149,9 +149,9 @@ impl Grade {
         Self(flaws.into_iter().filter(|(has_it, _)| *has_it).fold(doubt, |all, (_, flaw)| all | flaw), mounts)
     }
 
-    /// For a mirror, which goes by grades alone. To a judge, an unproved version does not even displace another such.
+    /// For a mirror, which goes by grades alone. To a judge, an unproved or disowned version does not even displace another such.
     pub fn with_proof_of(self, root: &Root) -> Self {
-        Self(self.0 | if root.facts.is_unproved { Self::UNPROVED } else { 0 }, self.1)
+        Self(self.0 | if root.facts.is_unproved || root.facts.is_disowned { Self::UNPROVED } else { 0 }, self.1)
     }
 
     /// A version takes the place only of those that have each of its flaws.
@@ -385,16 +385,18 @@ fn spare(verdict: &mut Verdict, places: impl Iterator<Item = (usize, bool)>, rea
     }
 }
 
-/// Keeps a delete marker for each key that would otherwise show a version which the marker hid.
+/// Keeps a delete marker on each object that stays and has one, even beneath newer objects, which a later run may delete. A
+/// copied marker may hide an object that has yet to be copied, so one of those stays too.
 fn keep_markers(series: &[Backup], verdict: &mut Verdict) {
-    let (mut settled, mut markers) = (BTreeSet::new(), BTreeMap::new());
-    for &Backup { root, index: place, .. } in series.iter().rev() {
-        if verdict[place].is_empty() {
-            if root.is_delete_marker() {
-                markers.entry(&root.key).or_insert(place);
-            }
-        } else if settled.insert(&root.key) {
-            markers.get(&root.key).into_iter().for_each(|&marker| verdict[marker].push(Reason::HidesAVersion));
+    let (mut markers, mut hiding) = (BTreeMap::new(), Vec::<&Backup>::new());
+    for backup @ &Backup { root, index, .. } in series.iter().rev() {
+        match (root.is_delete_marker(), verdict[index].is_empty()) {
+            (true, true) => _ = markers.entry(&root.key).or_insert(backup),
+            (true, false) => _ = markers.insert(&root.key, backup),
+            (false, true) => {}
+            (false, false) => hiding.extend(markers.remove(&root.key)),
         }
     }
+    hiding.extend(markers.into_values().filter(|marker| marker.root.is_copy()));
+    spare(verdict, hiding.into_iter().map(|marker| (marker.index, true)), Reason::HidesAVersion);
 }

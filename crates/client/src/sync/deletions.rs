@@ -111,7 +111,7 @@ impl Run<'_> {
 
     /// Deletes the doomed copies, and names those that must stay. All that `listed` shows must have been copied.
     pub async fn follow_deletions(&self, doomed: &Doomed, listed: &Listed) -> Result<()> {
-        let (at_source, mut staying) = (ids(&listed.source), BTreeMap::<_, Vec<_>>::new());
+        let (shown, mut staying) = (newest_of_each_key(&listed.source), BTreeMap::<_, Vec<_>>::new());
         listed.target.iter().for_each(|root| staying.entry(&root.key).or_default().push(root));
         let losses = self.with_views(&doomed.settings, |views| {
             let survivors = views.map(|view| (view, survivors(listed, view, &self.from)));
@@ -127,7 +127,7 @@ impl Run<'_> {
             };
             Vec::from_iter(doomed.copies.chunk_by(|a, b| a.key == b.key).map(|copies| {
                 let staying = staying.get(&copies[0].key).map_or(&[][..], Vec::as_slice);
-                Loss::of(copies, staying, &at_source, successors_of)
+                Loss::of(copies, staying, &shown, successors_of)
             }))
         });
         each(&losses, |loss| self.delete(loss).boxed_local()).await
@@ -149,6 +149,15 @@ impl Run<'_> {
     }
 }
 
+fn newest_of_each_key(roots: &[Root]) -> BTreeSet<VersionId> {
+    let mut newest = BTreeMap::new();
+    for root in roots {
+        let so_far = newest.entry(&root.key).or_insert(root);
+        *so_far = std::cmp::max_by_key(*so_far, root, |it| it.order());
+    }
+    newest.into_values().map(|root| root.id).collect()
+}
+
 /// Makes the report of a doomed copy that stays.
 type Spared = fn(Root) -> Synced;
 
@@ -162,12 +171,12 @@ struct Loss<'a> {
 }
 
 impl<'a> Loss<'a> {
-    /// A delete marker stays if it hides an object that stays, unless the source has that too. Then its deletion has been
-    /// undone there, and it succeeds the marker.
+    /// A delete marker stays if it hides an object that stays, unless that is `shown` at the source. Then its deletion has been
+    /// undone there, and it succeeds the marker. That the source has it is not enough: a marker that is never copied may hide it.
     fn of(
         doomed: &'a [Root],
         staying: &[&'a Root],
-        at_source: &BTreeSet<VersionId>,
+        shown: &BTreeSet<VersionId>,
         successors_of: impl Fn(&Root) -> Result<Vec<&'a Root>, Spared>,
     ) -> Self {
         let mut staying = BTreeMap::from_iter(staying.iter().map(|root| (root.order(), *root)));
@@ -175,7 +184,7 @@ impl<'a> Loss<'a> {
         for copy in doomed {
             let beneath = staying.range(..copy.order()).next_back().map(|(_, root)| *root);
             let hidden = beneath.filter(|beneath| copy.is_delete_marker() && !beneath.is_delete_marker());
-            let must_hide = hidden.is_some_and(|hidden| !at_source.contains(&hidden.id));
+            let must_hide = hidden.is_some_and(|hidden| !shown.contains(&hidden.id));
             match if must_hide { Err(Synced::Hiding as Spared) } else { successors_of(copy) } {
                 Ok(found) => {
                     successors.extend(found.into_iter().chain(hidden).map(|root| ((&root.key, root.version), root)));

@@ -127,7 +127,7 @@ pub enum Synced {
     Waiting(Root),
     /// This copy's original has been deleted. It stays until the next run, since this one may have missed its successor.
     Overtaken(Root),
-    /// The original of this delete marker has been deleted. It stays, since it hides an object that the source lacks.
+    /// The original of this delete marker has been deleted. It stays, since it hides an object that the source does not show.
     Hiding(Root),
     /// The source has deleted this record's bucket. It stays, since the target's clients may write to it at any moment.
     Bucket(Root),

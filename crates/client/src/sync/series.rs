@@ -2,9 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{self as api, DomainSettings, GridInfo, Key, Kind, Root, Version, VersionId, expiry::Inquiry};
+use gridvault_api::{
+    self as api, DomainSettings, GridInfo, Key, Kind, Root, Shelf, Version, VersionId, expiry::Inquiry,
+};
 
-use super::{Run, listing::Listed, plan::facts_of_copy};
+use super::{
+    Run,
+    listing::{Listed, ids, tombstones},
+    plan::facts_of_copy,
+};
 use crate::{Error, Result, Wholeness};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +58,13 @@ impl Run<'_> {
             return Ok(BTreeSet::new());
         };
         let time = self.target.grid_time(&first.key).await?;
-        let missing = BTreeSet::from_iter(missing.iter().map(|root| root.id));
-        let mut all = self.settings.series(&as_copied(listed, &missing, &self.from));
+        let copies = Vec::from_iter(missing.iter().filter(|root| root.is_copy()));
+        let buried = tombstones(self.target, self.to.domain, Shelf::DeletedOriginals, &self.options.prefix, &copies);
+        let (returning, missing) = (ids(&buried.await?), ids(missing));
+        let mut roots = as_copied(listed, &missing, &self.from);
+        // They come back over their tombstones.
+        roots.iter_mut().for_each(|root| root.facts.is_unproved |= returning.contains(&root.id));
+        let mut all = self.settings.series(&roots);
         all.retain(|(_, series)| series.iter().any(|root| missing.contains(&root.id)));
         let mut inquiry = Inquiry::default();
         loop {

@@ -47,10 +47,11 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     let has_expired = rules.iter().any(|rule| have_passed(rule.expiry_days, newest.arrived_ms, now_ms));
     let is_due = match newest.is_delete_marker() {
         true => versions.len() == 1 && (has_expired || rules.iter().any(|rule| rule.drops_lone_markers == Some(true))),
-        // A marker made here would hide a newer version that has yet to be copied, and be copied back to hide the original.
-        false => has_expired && !newest.is_copy(),
+        false => has_expired,
     };
-    Due { noncurrent, current: is_due.then_some(newest) }
+    // A marker made here would hide a newer version that has yet to be copied, and be copied back to hide the original. A
+    // copied marker may hide an older one that has yet to be copied, and would not be copied again.
+    Due { noncurrent, current: (is_due && !newest.is_copy()).then_some(newest) }
 }
 
 impl<'a> Due<'a> {
@@ -152,11 +153,13 @@ mod tests {
     }
 
     #[test]
-    fn an_object_that_is_a_copy_does_not_expire() {
-        let (rule, mut versions) = (Rule { expiry_days: Some(1), ..Rule::default() }, [version(1, Kind::Object)]);
-        assert_eq!(going(&rule, &versions, 999), [1]);
-        versions[0].facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap());
-        assert!(going(&rule, &versions, 999).is_empty());
+    fn an_object_or_a_lone_marker_that_is_a_copy_does_not_expire() {
+        for kind in [Kind::Object, Kind::DeleteMarker] {
+            let (rule, mut versions) = (Rule { expiry_days: Some(1), ..Rule::default() }, [version(1, kind)]);
+            assert_eq!(going(&rule, &versions, 999), [1]);
+            versions[0].facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap());
+            assert!(going(&rule, &versions, 999).is_empty());
+        }
     }
 
     #[test]

@@ -112,6 +112,32 @@ fn r25_a_mirror_gives_up_no_copy_for_an_unproved_one_while_the_source_has_one_th
     });
 }
 
+#[test]
+fn r25_a_mirror_gives_up_no_copy_for_a_revoked_tokens_while_the_source_has_a_good_one() {
+    sites().run(async |first, second| {
+        join(first.add_version("db"), first.add_version("db")).await;
+        append(first, "db").await;
+        first.revoke(Role::Append).await;
+        sync(first, second).await;
+        join(first.delete(&first.versions().await[0]), second.delete(&second.versions().await[1])).await;
+        let reports = first.sync_to(second, &SyncOptions { deletions: true, ..SyncOptions::default() }).await.unwrap();
+        assert!(matches!(reports[..], [Synced::Last(_)]), "{reports:?}");
+    });
+}
+
+#[test]
+fn r25_a_sync_back_leaves_no_version_out_for_one_that_returns_over_its_tombstone() {
+    sites().run(async |first, second| {
+        let (good, junk) = (first.add_version("db").await, first.add_version("db").await);
+        sync(first, second).await;
+        join(first.delete(&good), first.delete(&junk)).await;
+        first.keep_last("db", 1).await;
+        let_a_week_pass(first, second).await;
+        sync(second, first).await;
+        assert_eq!(Vec::from_iter(first.versions().await.iter().map(|root| root.id)), [good.id, junk.id]);
+    });
+}
+
 /// The thief's token is revoked within its first week. Removals, syncs both ways and weeks come in any order.
 #[test]
 fn r25_at_neither_site_does_a_revoked_tokens_version_ever_displace_the_good_one() {

@@ -73,6 +73,21 @@ fn a_delete_marker_does_not_even_displace_a_distrusted_version() {
 }
 
 #[test]
+fn a_marker_stays_on_an_object_that_stays_though_a_newer_one_lies_on_top() {
+    let (last, held) =
+        (judge(Policy { last: 1, ..Policy::default() }, 9000), Root { held_until_ms: u64::MAX, ..root(0) });
+    assert_eq!(survivors(&last, [held, marker(1), marker(2), root(3)]), [0, 2, 3]);
+    assert_eq!(survivors(&last, [root(0), marker(1), root(3)]), [3]);
+}
+
+#[test]
+fn a_copied_marker_stays_for_an_object_that_has_yet_to_be_copied() {
+    let mut copy = marker(1);
+    copy.facts.origin = Some(postcard::from_bytes(&[0; 64]).unwrap());
+    assert_eq!(survivors(&judge(Policy { last: 1, ..Policy::default() }, 9000), [copy, root(3)]), [1, 3]);
+}
+
+#[test]
 fn a_slow_backup_does_not_displace_one_that_began_later() {
     for policy in [Policy { daily: 30, ..Policy::default() }, Policy { daily: 1, ..Policy::default() }, within(1)] {
         let slow = Root { began_ms: root(23).time_ms, ..root(30) };

@@ -301,6 +301,25 @@ fn a_page_of_versions_goes_on_after_a_late_copy_that_has_been_deleted() {
     assert_eq!(listed, "6\t5\n");
 }
 
+/// The mirror lacks the source's newest marker, as it does if a lifecycle rule has made that.
+#[test]
+fn a_mirror_keeps_a_marker_whose_object_the_source_hides_behind_another() {
+    let (first, second) = two_grids();
+    python(
+        &first,
+        "s3.create_bucket(Bucket='docs')
+         s3.put_bucket_versioning(Bucket='docs', VersioningConfiguration={'Status': 'Enabled'})
+         for _ in range(2): s3.put_object(Bucket='docs', Key='a'); s3.delete_object(Bucket='docs', Key='a')",
+    );
+    first.run("sync --to second.toml").succeeds();
+    second.run("rm docs/a --version 4").succeeds();
+    for version in [2, 3] {
+        first.run(&format!("rm docs/a --version {version}")).succeeds();
+        first.run("sync --to second.toml --deletions").succeeds();
+    }
+    python(&second, "assert s3.list_objects_v2(Bucket='docs')['KeyCount'] == 0");
+}
+
 #[test]
 fn rules_that_are_put_again_at_the_second_site_become_its_own() {
     let (first, second) = (Grid::up("--nodes 12"), Grid::up("--nodes 12"));
