@@ -3,7 +3,11 @@
 use futures::{FutureExt, TryStreamExt};
 use gridvault_api::{self as api, Completeness, Deletion, Facts, Kind, Retention, Root, SignedTime, WriteOrder};
 
-use super::{options::Backup, scan::findings::Findings, send::Sent};
+use super::{
+    options::{Backup, PutOptions},
+    scan::findings::Findings,
+    send::Sent,
+};
 use crate::{Change, Error, Result, error::invalid, roots, session::MAX_TRIES, upload::Upload};
 
 pub(super) struct Commit<'a> {
@@ -24,7 +28,7 @@ impl Commit<'_> {
             let time = session.client.time_of_start(key, started).boxed().await?;
             options.began.get_or_init(|| time);
         }
-        facts.is_unproved = options.is_unproved || options.began.get().is_some_and(SignedTime::is_too_late);
+        facts.is_unproved = options.is_unproved || is_late(options);
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
         for _ in 0..MAX_TRIES {
             session.client.gateways.saw_epoch(receipt.epoch);
@@ -33,7 +37,8 @@ impl Commit<'_> {
                 receipt =
                     tree.top.block_ref.state().receipt().filter(|new| new.epoch > receipt.epoch).unwrap_or(receipt);
                 let retention = Retention {
-                    facts: facts.clone(),
+                    // A small backup gets here at once, and may wait out an outage in its retries.
+                    facts: Facts { is_unproved: facts.is_unproved || is_late(options), ..facts.clone() },
                     metadata: options.metadata.clone(),
                     began: options.began.get().copied(),
                     series: options.series.clone(),
@@ -110,5 +115,28 @@ impl Commit<'_> {
         let mut versions: Vec<Root> = client.list_one(key, true).try_collect().await?;
         versions.retain(|root| root.domain == newest.domain && root.version <= newest.version);
         Ok(versions.iter().take_while(|root| !meanwhile.contains(&root.began_ms)).last().map(|root| root.version))
+    }
+}
+
+/// Whether the grid has dated the backup's start too late, or can now only do so.
+fn is_late(options: &PutOptions) -> bool {
+    let waited_ms = options.started.map_or(0, |started| started.elapsed().as_millis() as u64);
+    options.began.get().map_or(waited_ms > SignedTime::MAX_LATE_MS, SignedTime::is_too_late)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backup_becomes_late_while_it_waits_for_its_date_and_not_once_it_has_one() {
+        let [undated, dated] =
+            [(); 2].map(|()| PutOptions { started: Some(tokio::time::Instant::now()), ..PutOptions::default() });
+        dated.began.set(SignedTime::default()).unwrap();
+        assert!(!is_late(&undated));
+        tokio::time::advance(Duration::from_secs(7200)).await;
+        assert!(is_late(&undated) && !is_late(&dated));
     }
 }
