@@ -35,7 +35,8 @@ raise its alert until somebody came.
 
 The source purged an object and its marker. The mirror kept the locked object, deleted the marker, and served the object
 again. Each copy was a request of its own, so a kill could do the same. A key's copies now go in one displacement, and a marker
-stays if the next older version that stays is an object which the source lacks.
+stays if the next older version that stays is an object which the source lacks. That was too little: the source must show the
+object ([3650](3650-breaking-the-rules-on-series-proof-and-copies.md)).
 
 My first rule looked only at what ends up on top. It fails over two runs: a marker between a locked object and a newer one
 goes first, and the newer one is purged later. A rule that keeps every marker fails too, since removing only the marker is how

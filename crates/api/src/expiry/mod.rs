@@ -392,7 +392,7 @@ fn keep_markers(series: &[Backup], verdict: &mut Verdict) {
     for backup @ &Backup { root, index, .. } in series.iter().rev() {
         match (root.is_delete_marker(), verdict[index].is_empty()) {
             (true, true) => _ = markers.entry(&root.key).or_insert(backup),
-            (true, false) => _ = markers.insert(&root.key, backup),
+            (true, false) => hiding.extend(markers.insert(&root.key, backup)),
             (false, true) => {}
             (false, false) => hiding.extend(markers.remove(&root.key)),
         }
