@@ -327,6 +327,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 114 [A review of the client that builds on a base](114-reviewing-the-client.md)
 - 122 [Measuring bases and bundles on an idle machine](122-measuring-bases-and-bundles.md)
 - 123 [Checking the tests that were changed](123-checking-the-changed-tests.md)
+- 3710 [Checking the tests that the cures changed](3710-checking-the-tests-that-the-cures-changed.md)
 - 111 [Disks by their dirty bitmaps](111-disks-by-their-dirty-bitmaps.md)
 - 112 [libnbd, loaded at run time](112-libnbd-loaded-at-run-time.md)
 - 113 [Leaving the page cache alone](113-leaving-the-page-cache-alone.md)
