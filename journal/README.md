@@ -315,6 +315,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3310 [The last checks of the fixes since 0.2.0](3310-the-last-checks.md)
 - 3550 [A night on emulated hard disks](3550-a-night-on-emulated-hard-disks.md)
 - 3650 [Breaking the rules on series, proof and copies](3650-breaking-the-rules-on-series-proof-and-copies.md)
+- 3690 [Breaking the upgrade to format 12](3690-breaking-the-upgrade-to-format-12.md)
 
 ## Code review and terminology
 
