@@ -300,6 +300,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1140 [Attacking the changes after 0.1.0, on real processes](1140-attacking-the-changes-after-0.1.0.md)
 - 1141 [Attacking the design of the packed leaf](1141-attacking-the-packed-leaf.md)
 - 1150 [A quicker test loop, and 60 mutations in place of 539](1150-the-test-loop.md)
+- 3570 [A test loop that fills the machine](3570-a-loop-that-fills-the-machine.md)
 - 1165 [A page for disasters](1165-a-page-for-disasters.md)
 - 1160 [Attack the cures for directories, disks and S3, and review the changed fault tests](1160-attack-directories-disks-and-s3.md)
 - 1340 [Attacking secrets, the cache, sync, tenants and abandonment](1340-attacking-the-features-of-a-service.md)
