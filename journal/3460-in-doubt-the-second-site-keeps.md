@@ -48,7 +48,9 @@ a deletion is undone.
 cases, so `get` refuses and names both versions. Retention's test for this is too wide for a refusal: one version dated a year
 ahead would stop `get` for a year. A rival must be dated between two of the other grid's versions that contradict each other.
 That costs a lookup of the newest version one more call, for higher numbers, and at a second site a listing of the key.
-S3 and a mount cannot name two versions, and still go by the stored order.
+S3 and a mount at first went by the stored order, and gave Tuesday's dump where Wednesday's was the newest. They now refuse as `get`
+does. That costs each read without a version one more call to the key's leader, whose time was not measured. The leader could say
+it in its answer to the lookup instead.
 
 ## An old lock
 

@@ -128,8 +128,8 @@ impl Client {
         let [one, other] =
             [newest, &rival].map(|it| format!("version {}, of {}", it.version, api::rfc3339(it.time_ms)));
         Err(Error::Refused(api::Error::Invalid(format!(
-            "two grids have written {}, and a clock was wrong, so its newest is either {one}, or {other}; choose with \
-             --version",
+            "two grids have written {}, and a clock was wrong, so its newest is either {one}, or {other}; choose one by \
+             its number, as with --version",
             newest.key
         ))))
     }

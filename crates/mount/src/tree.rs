@@ -131,12 +131,16 @@ impl Tree {
         match (&parent.place, name.to_str().and_then(Name::parse)) {
             (Place::Within(shown, path), _) => self.within(shown.clone(), path.join(name)).await,
             (Place::Folder(_), None) => Ok(None),
-            (Place::Folder(prefix), Some(Name::Version(version))) => match self.look_up(prefix, version).await? {
-                Some(root) if !is_marker(&root) => {
-                    self.within(Shown { root, as_latest: version.is_none() }.into(), PathBuf::new()).await
+            (Place::Folder(prefix), Some(Name::Version(version))) => {
+                let Some(root) = self.look_up(prefix, version).await? else { return Ok(None) };
+                if version.is_none() {
+                    self.client.confirm_as_newest(&root).await?;
                 }
-                _ => Ok(None),
-            },
+                if is_marker(&root) {
+                    return Ok(None);
+                }
+                self.within(Shown { root, as_latest: version.is_none() }.into(), PathBuf::new()).await
+            }
             (Place::Folder(prefix), Some(Name::Part(part))) => {
                 let prefix = format!("{prefix}{part}/");
                 let is_a_key = match self.look_up(&prefix, None).await {

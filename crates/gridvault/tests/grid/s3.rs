@@ -8,6 +8,7 @@ mod lifecycle;
 mod logged;
 mod mirrored_at_random;
 mod overtaken;
+mod unordered;
 
 use std::{
     collections::BTreeMap,
