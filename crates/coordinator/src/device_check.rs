@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
+use gridvault_api::Parity;
 use gridvault_protocol::{
     map::{Holder, Map, Mount, Supernode},
     placement::HealthView,
@@ -54,7 +55,10 @@ impl DeviceCheck {
         };
         let disks = Vec::from_iter(health_view.working_disks().map(|(holder, _)| holder));
         let in_doubt = map.supernodes.values().filter(|it| health_view.needs_a_self_survey(&map, it));
-        let surveys = join_all(in_doubt.map(|supernode| have_holders_survey(shared, &map, supernode)));
+        let surveys = join_all(in_doubt.map(|supernode| {
+            let takes_writes = health_view.is_open(supernode) && health_view.all_serve(&supernode.slots);
+            have_holders_survey(shared, &map, supernode, takes_writes)
+        }));
         let (answered, surveys) = join(join_all(disks.into_iter().map(attest)), surveys).await;
         Self {
             began,
@@ -78,6 +82,7 @@ async fn have_holders_survey(
     shared: &Shared,
     map: &Map,
     supernode: &Supernode,
+    takes_writes: bool,
 ) -> Result<Option<(Prefix, Vec<Holder>)>, StillAtWork> {
     let survey = async |shard @ Shard { holder, .. }: Shard| {
         let endpoint = &map.nodes.get(&holder.node).ok_or(Fault::Misdirected)?.info.peer_endpoint;
@@ -91,9 +96,12 @@ async fn have_holders_survey(
     let answers = join_all(holders.map(survey)).await;
     let is_at_work = answers.iter().any(|answer| matches!(answer, Err(Fault::Queued { .. })));
     let (passed, ends): (Vec<_>, Vec<_>) = answers.into_iter().flatten().flatten().unzip();
+    // The holders read their logs at different moments. While those grow, one that seems to be behind need not be.
+    let slots = BTreeSet::from_iter(ends.iter().map(|(slot, _)| slot));
+    let is_overtaken = takes_writes && slots.len() >= Parity::Four.data_fragments();
     match self_survey::are_enough(supernode, shared.watch.lock().acknowledged.of(supernode.prefix), &ends) {
         true => Ok(Some((supernode.prefix, passed))),
-        false if is_at_work => Err(StillAtWork),
+        false if is_at_work || is_overtaken => Err(StillAtWork),
         false => Ok(None),
     }
 }
