@@ -22,6 +22,7 @@ mod sparing;
 mod spill;
 mod tails;
 mod timing;
+mod turn;
 mod unreadable;
 mod vanished;
 mod volume;
@@ -49,12 +50,14 @@ pub use self::{
     journal::{recall, replay, unread::recall_unread},
     life::{Event, Life, Reason},
     name::{ChainFile, FileName},
+    turn::Work,
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume, copy_of},
 };
 use self::{
     journal::{Journal, Request, unread},
     recovery::{Recovered, Recovery},
     timing::Timer,
+    turn::Turns,
 };
 use crate::tasks::Tasks;
 
@@ -83,6 +86,7 @@ pub struct Store {
     /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
     timer: Timer,
+    turns: Turns,
     /// See [`Self::distrust`].
     is_distrusted: AtomicBool,
 }
@@ -126,6 +130,7 @@ impl Store {
             long_jobs,
             generation: Mutex::new(generation),
             timer: Timer::new(),
+            turns: Turns::default(),
             is_distrusted: AtomicBool::new(false),
         });
         tasks.spawn(Journal::new(store.clone(), unreplayed).run(requests));
@@ -151,6 +156,7 @@ impl Store {
             long_jobs: self.long_jobs.clone(),
             generation: Mutex::default(),
             timer: Timer::new(),
+            turns: Turns::default(),
             is_distrusted: AtomicBool::new(false),
         }
     }

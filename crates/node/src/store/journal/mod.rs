@@ -22,7 +22,12 @@ mod sync_times;
 mod tests;
 pub(super) mod unread;
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
@@ -41,7 +46,7 @@ use self::{
     segment::{catch_up, encode_group, flush},
     sync_times::SyncTimes,
 };
-use super::{DirectWrite, Edit, FileName, Store, Volume, space::no_room_for_batch, volume::copy_of};
+use super::{DirectWrite, Edit, FileName, Store, Volume, Work, space::no_room_for_batch, volume::copy_of};
 
 /// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
@@ -294,6 +299,7 @@ impl Journal {
         let Some(length) = self.store.run_timed(write).await? else { return Ok(None) };
         (self.length, self.last_bypassed) = (self.length + length, bypassed);
         self.sync_times.note(began.elapsed() / syncs);
+        self.store.turns.is_hard_disk.store(self.sync_times.is_hard_disk(), Relaxed);
         self.store.note_sync(began);
         Ok(Some(()))
     }
@@ -358,7 +364,7 @@ impl Journal {
             let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
             let touched = self.touched.clone();
             let flush = move |volume: &Volume| flush(volume, &touched, &[segment]).map(|()| volume.preallocate());
-            let flush = async move { store.run(flush).await };
+            let flush = async move { store.in_turn(Work::Flush, store.run(flush)).await };
             let flush = self.store.host.detach(flush).boxed().shared();
             self.last_flush = Some((flush, std::mem::take(&mut self.touched)));
             (self.segment, self.length) = (self.segment + 1, 0);

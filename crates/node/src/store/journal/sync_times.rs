@@ -27,8 +27,12 @@ impl SyncTimes {
         self.recent_average = (self.recent_average * 7 + sync) / 8;
     }
 
+    pub fn is_hard_disk(&self) -> bool {
+        self.quickest > QUICK_SYNC
+    }
+
     pub fn is_worth_a_sync(&self, bytes: usize) -> bool {
-        self.quickest <= QUICK_SYNC && bytes as u128 >= self.recent_average.as_millis() * BYTES_PER_MS
+        !self.is_hard_disk() && bytes as u128 >= self.recent_average.as_millis() * BYTES_PER_MS
     }
 }
 
