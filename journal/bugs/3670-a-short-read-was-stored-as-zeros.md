@@ -11,7 +11,7 @@ zeros, and cuts the file's size. It keeps the size if that was asked for during 
 threads were enough. The earlier tests' server had one thread, and so never met this. `put` read the file twice, but dropped the cache only for
 devices, and read a small file without blocks only once. It now drops a share's cache as `backup` does, and reads only the kernel's own files once.
 
-**The same, if every reading is short at one place, is open,** for `backup` too. Both readings then get the same zeros.
+**The same, if every reading is short at one place, was left open,** for `backup` too, until [3920](../3920-direct-reads-on-fuse-and-their-proof.md). Both readings then get the same zeros.
 
 | Option | Why it was not built |
 |---|---|

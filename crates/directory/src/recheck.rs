@@ -64,10 +64,13 @@ pub(crate) fn same_small_files(
 /// `None` leaves the file to the ordinary reading, which also reports any error.
 fn read(cursor: &mut Cursor, path: &Path, bytes: &u64) -> Option<Bytes> {
     let file = open_to_read(cursor.enter(path.parent()?).ok()?, path.file_name()?).ok()?;
-    if !FileSystem::of(&file).is_local() {
+    let kind = FileSystem::of(&file);
+    if !kind.is_local() {
         // The reading must come from the server.
         fadvise(&file, 0, None, Advice::DontNeed).ok()?;
     }
     let stat = fstat(&file).ok().filter(|stat| stat.st_size as u64 == *bytes)?;
-    piece_at(&UncachedFile::new(file.into(), &stat), 0, *bytes as usize).ok().filter(|it| it.len() as u64 == *bytes)
+    piece_at(&UncachedFile::new(file.into(), &stat, kind), 0, *bytes as usize)
+        .ok()
+        .filter(|it| it.len() as u64 == *bytes)
 }

@@ -225,7 +225,7 @@ impl Scan<'_> {
             let volume = || if self.options.frozen_snapshot { FROZEN } else { self.mounts.volume_of(directory) };
             let needs_proof = self.moves.is_none() && kind.keeps_true_times() && !is_btrfs_snapshot;
             let volume_group = needs_proof.then(|| self.volumes.lock().add(path, volume()));
-            let shows_backups = kind == FileSystem::Unknown && path != "" && shows_backups(mount);
+            let shows_backups = kind == FileSystem::Fuse && path != "" && shows_backups(mount);
             Ground { device, mount, kind, is_btrfs_snapshot, volume_group, shows_backups }
         })
     }

@@ -20,7 +20,9 @@ pub enum FileSystem {
     Foreign,
     /// NFS and CephFS.
     Network,
-    /// Such as SMB, FUSE and squashfs, whose times are whatever a program says.
+    /// With virtiofs. Its times are whatever a program says.
+    Fuse,
+    /// Such as SMB and squashfs, whose times mean no more.
     Unknown,
 }
 
@@ -37,13 +39,14 @@ impl FileSystem {
             0x0102_1994 | 0x8584_58f6 => Self::Memory,
             0x4d44 | 0x2011_bab0 | 0x7366_746e => Self::Foreign,
             0x6969 | 0x00c3_6400 => Self::Network,
+            0x6573_5546 => Self::Fuse,
             _ => Self::Unknown,
         }
     }
 
     /// Whether every change goes through this kernel, which can therefore tell of it.
     pub fn is_local(self) -> bool {
-        !matches!(self, Self::Network | Self::Unknown)
+        !matches!(self, Self::Network | Self::Fuse | Self::Unknown)
     }
 
     /// Whether it is local, and moves a file's times at the first write through any new descriptor or mapping.

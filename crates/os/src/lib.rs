@@ -7,6 +7,7 @@ mod disk;
 mod extents;
 mod file_system;
 mod folder;
+mod fuse_reads;
 mod host;
 mod layers;
 mod names;

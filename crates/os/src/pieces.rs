@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{self, ErrorKind, Read},
     ops::Range,
-    os::unix::fs::FileExt,
 };
 
 use bytes::Bytes;
@@ -48,16 +47,16 @@ pub fn check_written(file: &File) -> io::Result<()> {
     Ok(nix::unistd::close(file.try_clone()?)?)
 }
 
-/// The holes of `file` within `range`, in order. This moves the file's offset.
-pub fn holes(file: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    let (mut holes, mut offset) = (Vec::new(), range.start);
+/// The holes of `input` within `range`, in order. This moves the file's offset.
+pub fn holes(input: &UncachedFile, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let (file, mut holes, mut offset) = (input.file(), Vec::new(), range.start);
     while offset < range.end {
         let start = seek(file, SeekFrom::Hole(offset))?.min(range.end);
         let end = match seek(file, SeekFrom::Data(start)) {
             Err(Errno::NXIO) => {
                 // A server gives the same answer if it has less of the file than its size says.
                 if start < range.end && !FileSystem::of(file).is_local() {
-                    file.read_exact_at(&mut [0], range.end - 1)?;
+                    At { file: input, offset: range.end - 1 }.read_exact(&mut [0])?;
                 }
                 range.end
             }

@@ -10,7 +10,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, IoSliceMut},
+    io::{self, IoSliceMut, Read},
     num::NonZero,
     ops::Range,
     os::unix::fs::FileExt,
@@ -22,6 +22,11 @@ use parking_lot::Mutex;
 use rustix::{
     fs::{Advice, FileType, Stat, fadvise},
     io::{Errno, ReadWriteFlags, preadv2},
+};
+
+use crate::{
+    FileSystem,
+    fuse_reads::{FuseReads, short_read},
 };
 
 const RWF_DONTCACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
@@ -42,14 +47,17 @@ pub struct UncachedFile {
     has_dontcache: AtomicBool,
     /// For each window that has been noted, the ranges that were not cached.
     absent: Mutex<BTreeMap<u64, Vec<Range<u64>>>>,
+    /// If it is set, reads pass the cache by.
+    fuse: Option<FuseReads>,
 }
 
 impl UncachedFile {
-    /// `stat` is the file's own. A second call for it would slow a backup of small files down.
-    pub fn new(file: File, stat: &Stat) -> Self {
+    /// `stat` and `kind` are the file's own. To ask for them again would slow a backup of small files down.
+    pub fn new(file: File, stat: &Stat, kind: FileSystem) -> Self {
         let bytes = if FileType::from_raw_mode(stat.st_mode).is_file() { stat.st_size as u64 } else { u64::MAX };
         let is_read_at_once = bytes <= SMALL_BYTES.min(stat.st_blocks as u64 * 512);
-        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default() }
+        let fuse = (kind == FileSystem::Fuse).then(|| FuseReads::begin(&file)).flatten();
+        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default(), fuse }
     }
 
     pub fn file(&self) -> &File {
@@ -58,6 +66,9 @@ impl UncachedFile {
 
     /// Like [`FileExt::read_at`].
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        if let Some(fuse) = &self.fuse {
+            return fuse.read(&self.file, into, offset, |into| self.file.read_at(into, offset));
+        }
         let has_dontcache = self.has_dontcache.load(Relaxed);
         let will_evict = !(self.is_read_at_once && has_dontcache) && self.move_to(offset / WINDOW_BYTES);
         if will_evict || !has_dontcache {
@@ -70,6 +81,11 @@ impl UncachedFile {
             }
             outcome => Ok(outcome?),
         }
+    }
+
+    /// For an input that can be read only from front to back.
+    pub fn into_stream(self) -> impl Read + Send {
+        Stream { input: self, offset: 0 }
     }
 
     /// Notes the windows ahead of this one, and drops what was brought into those behind it. Returns whether any page
@@ -101,6 +117,23 @@ impl UncachedFile {
 impl Drop for UncachedFile {
     fn drop(&mut self) {
         self.evict(self.absent.lock().values().flatten());
+        self.fuse.iter().for_each(|fuse| fuse.end(&self.file));
+    }
+}
+
+struct Stream {
+    input: UncachedFile,
+    offset: u64,
+}
+
+impl Read for Stream {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let (mut file, mut has_read) = (&self.input.file, false);
+        let Some(fuse) = &self.input.fuse else { return file.read(into) };
+        // What is in doubt cannot be read again, so it is refused.
+        let once =
+            |into: &mut [u8]| if has_read { Err(short_read()) } else { file.read(into).inspect(|_| has_read = true) };
+        fuse.read(&self.input.file, into, self.offset, once).inspect(|bytes| self.offset += *bytes as u64)
     }
 }
 

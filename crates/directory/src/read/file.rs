@@ -102,7 +102,10 @@ impl Reader<'_> {
         seen.identity = identity;
         let has_changed = entry.link_identity() != fresh.link_identity();
         if seen.link_needs_proof && fresh.link.is_some() && fresh.file().is_some() {
-            match second_reading::hash_of(&UncachedFile::new(source.try_clone()?.into(), &stat), stat.st_size as u64)? {
+            match second_reading::hash_of(
+                &UncachedFile::new(source.try_clone()?.into(), &stat, kind),
+                stat.st_size as u64,
+            )? {
                 Some(content) => links::narrow(&mut fresh, content)?,
                 None => fresh.link = None,
             }
@@ -122,7 +125,7 @@ impl Reader<'_> {
         // No sync or lease reaches a program that has mapped the file on a server.
         let may_hide = !kind.is_local() || telling.is_none() && may_change_unseen(now, &source, kind);
         let stamp = telling.filter(|&(stamp, stamps)| !stamps.may_have_late_writes(stamp, &source, kind));
-        let source = UncachedFile::new(source.into(), &stat);
+        let source = UncachedFile::new(source.into(), &stat, kind);
 
         let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
         let is_steady = is_same(&stat, &after);
@@ -182,8 +185,7 @@ impl Reader<'_> {
         for extension in 0..=MAX_EXTENSIONS {
             let size = stat.st_size as u64;
             let is_sparse = (stat.st_blocks as u64) * 512 < size;
-            let new_holes =
-                is_sparse.then(|| holes(source.file(), file.bytes..size).ok()).flatten().unwrap_or_default();
+            let new_holes = is_sparse.then(|| holes(source, file.bytes..size).ok()).flatten().unwrap_or_default();
             let start = std::mem::replace(&mut file.bytes, size);
             file.holes = [&file.holes[..], &new_holes].concat().into();
             self.output

@@ -20,7 +20,7 @@ pub(crate) fn agrees(source: &UncachedFile, file: &File, first_hash: u128) -> io
     }
     // Space that is reserved and unwritten counts as data once it is cached.
     for hole in file.holes.iter() {
-        let still = holes(source.file(), hole.clone()).unwrap_or_default();
+        let still = holes(source, hole.clone()).unwrap_or_default();
         let starts = [hole.start].into_iter().chain(still.iter().map(|still| still.end));
         let filled = starts.zip(still.iter().map(|still| still.start).chain([hole.end]));
         for piece in filled.flat_map(|(start, end)| pieces(start..end)) {
@@ -35,7 +35,7 @@ pub(crate) fn agrees(source: &UncachedFile, file: &File, first_hash: u128) -> io
 
 /// A hash of all that `source` holds, given its size. `None` if it holds less or more.
 pub(crate) fn hash_of(source: &UncachedFile, bytes: u64) -> io::Result<Option<u128>> {
-    let file = File { bytes, holes: holes(source.file(), 0..bytes).unwrap_or_default().into(), ..File::default() };
+    let file = File { bytes, holes: holes(source, 0..bytes).unwrap_or_default().into(), ..File::default() };
     let mut hasher = Xxh3Default::new();
     for piece in file.extents().flat_map(pieces) {
         let data = read(source, piece.clone())?;

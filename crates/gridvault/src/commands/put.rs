@@ -15,7 +15,7 @@ use anyhow::Context;
 use gridvault_api::{Key, Root, Series, SignedTime, Until, Version};
 use gridvault_client::{Client, Error, Naming, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
-use gridvault_os::UncachedFile;
+use gridvault_os::{FileSystem, UncachedFile};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -362,8 +362,8 @@ async fn put_file(
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
     let steady = Arc::new(steady);
-    let stat = rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?;
-    let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat)), stat.st_size as u64);
+    let (stat, kind) = (rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?, FileSystem::of(&file));
+    let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat, kind)), stat.st_size as u64);
     let mended_bytes = match options.heal.as_ref().filter(|root| root.bytes == bytes.saturating_sub(start)) {
         Some(root) => mend(client, root, &input, start).await?,
         None => 0,

@@ -37,7 +37,7 @@ impl Disk for SparseFile {
         let (input, steady) = (self.input.clone(), self.steady.clone());
         let finding = spawn_blocking(move || {
             // If the file system cannot say where the holes are, they are read.
-            let holes = gridvault_os::holes(input.file(), range).unwrap_or_default();
+            let holes = gridvault_os::holes(&input, range).unwrap_or_default();
             // Whatever has been cut off the file looks like a hole.
             steady.check(input.file()).map(|()| Extents { holes, dirty: Vec::new() })
         });

@@ -126,7 +126,8 @@ impl Steady {
 
     /// Reads an input that is empty so far, or can be read only from front to back.
     pub fn pieces(self, file: File, most_bytes: usize) -> io::Result<impl Iterator<Item = io::Result<Bytes>> + Send> {
-        let (mut pieces, mut read_bytes) = (gridvault_os::pieces(file.try_clone()?, most_bytes), 0);
+        let input = UncachedFile::new(file.try_clone()?, &rustix::fs::fstat(&file)?, FileSystem::of(&file));
+        let (mut pieces, mut read_bytes) = (gridvault_os::pieces(input.into_stream(), most_bytes), 0);
         let stated_bytes = if self.before.is_file() { self.bytes } else { 0 };
         let mut unchecked = Some(self);
         Ok(std::iter::from_fn(move || match pieces.next() {
@@ -174,7 +175,7 @@ impl SecondReading {
 
     /// For a range that the first reading skipped as a hole.
     fn expect_zeros(&self, skipped: Range<u64>) -> io::Result<()> {
-        let holes = gridvault_os::holes(self.input.file(), skipped.clone()).unwrap_or_default();
+        let holes = gridvault_os::holes(&self.input, skipped.clone()).unwrap_or_default();
         let starts = [skipped.start].into_iter().chain(holes.iter().map(|hole| hole.end));
         for (start, end) in starts.zip(holes.iter().map(|hole| hole.start).chain([skipped.end])) {
             for offset in (start..end).step_by(PIECE_BYTES as usize) {

@@ -148,11 +148,43 @@ fn put_stores_no_zeros_in_place_of_a_short_read() {
     let script = r#"
         for bytes in 3000 300000 5000000; do
             head -c $bytes /dev/urandom >real/odd$bytes; : >failures; gridvault put dump view/odd$bytes
-            truncate -s 1 failures; gridvault put dump view/odd$bytes --replace || echo $?
+            for count in 1 2 3; do
+                truncate -s $count failures; gridvault put dump view/odd$bytes --replace || test $? = 1
+                test $(stat -c %s failures) -lt $count; gridvault get dump | cmp - real/odd$bytes
+            done
+            truncate -s 1M failures; gridvault put dump view/odd$bytes --replace || echo $?
             gridvault get dump | cmp - real/odd$bytes
         done"#;
     let server = through_fuse(&format!("{FAILS}{quirks}")).replace("nothreads=True", "nothreads=False");
     assert_prints(&(server + script), "1 1 1");
+}
+
+/// Every reading then gets the same zeros. One file lacks its second half, and one a stretch in its middle. A user who may
+/// only read a file cannot ask what the cache has of it.
+#[test]
+fn a_share_that_is_always_short_at_one_place_gives_no_zeros_and_keeps_its_true_ones() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        lacking = {"end": range(150000, 1 << 30), "middle": range(150000, 151000)}.get(os.path.basename(path), range(0))
+        if offset < lacking.stop and offset + size > lacking.start:
+            os.stat(path.replace("/real/", "/view/")); size = max(0, lacking.start - offset)
+        return os.pread(fh, size, offset)"#;
+    let script = r#"
+        head -c 300000 /dev/urandom | tee real/end >real/middle; head -c 5000000 /dev/zero >real/zeros
+        chown 1234 real/*; mount -o remount,ro,bind view
+        for user in env 'setpriv --bounding-set=-fowner'; do
+            cat view/zeros >/dev/null; $user gridvault put zeros view/zeros; gridvault get zeros | cmp - real/zeros
+            for name in end middle; do
+                $user gridvault put dump view/$name || echo $?
+                strace -fqq -o calls -P $PWD/view/$name -e trace=lseek -e inject=lseek:error=ESPIPE \
+                    $user gridvault put dump $PWD/view/$name || echo $?
+            done
+            cat view/zeros >/dev/null; $user gridvault backup nas view || echo $?
+            gridvault files nas --json | grep missing | grep -oP '"path":"\K[^"]*'
+            rm -rf out; gridvault restore nas out || true; cmp out/zeros real/zeros
+        done"#;
+    let server = through_fuse(quirks).replace("nothreads=True", "nothreads=False");
+    assert_prints(&(server + script), "1 1 1 1 1 end middle 1 1 1 1 1 end middle");
 }
 
 #[test]
