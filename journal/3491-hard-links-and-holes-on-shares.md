@@ -1,5 +1,7 @@
 # 3491. Hard links and holes on shares
 
+*[3950](3950-no-share-is-trusted-with-hard-links.md) ends the exemption of NFS and CephFS.*
+
 ## Two files were taken for one
 
 **The problem.** A pool of disks behind one FUSE mount passes their inode numbers on. Names were joined as hard links if device, inode,

@@ -271,6 +271,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3490 [A source's failure never passes for its end](3490-a-sources-failure-never-passes-for-its-end.md)
 - 3920 [Direct reads on FUSE, and their proof](3920-direct-reads-on-fuse-and-their-proof.md)
 - 3491 [Hard links and holes on shares](3491-hard-links-and-holes-on-shares.md)
+- 3950 [No share is trusted with hard links](3950-no-share-is-trusted-with-hard-links.md)
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)
 - 3494 [An erasure names the versions that keep deleted bytes](3494-an-erasure-names-the-versions-that-keep-deleted-bytes.md)
 - 3520 [A command succeeds only once its rule holds](3520-a-command-succeeds-once-its-rule-holds.md)

@@ -62,7 +62,7 @@ pub(crate) struct Seen {
     pub is_former: bool,
     /// See [`is_untraceable`].
     pub is_untraceable: bool,
-    /// See [`crate::links::needs_proof`].
+    /// Another file may have the same device, inode and times. See [`crate::links`].
     pub link_needs_proof: bool,
     /// Its inode number may have passed to another file, so this entry does not show that that one is stored.
     pub has_lost_its_number: bool,

@@ -1,8 +1,9 @@
 //! Makes sure that a file is stored once, under however many names, even if it keeps changing.
 //!
 //! A scan takes names for one file only if their times agree. Otherwise any user could have a file read, and its holes
-//! listed in the catalog, once for each of its hard links. Where inodes [prove nothing](needs_proof), each name is read, and
-//! their contents must agree too.
+//! listed in the catalog, once for each of its hard links. Unless a file system is known to number its files
+//! [uniquely](FileSystem::keeps_true_inodes), each name is read, and their contents must agree too. A pool of disks passes
+//! their inode numbers on, also over NFS.
 
 use std::{collections::HashMap, io, os::fd::OwnedFd, time::SystemTime};
 
@@ -63,18 +64,18 @@ fn telling_birth(file: &OwnedFd, (_, inode): Inode) -> Option<Time> {
     birth(file).filter(|&changed| !is_in_tick(Stamp { inode, changed }, SystemTime::now()))
 }
 
-/// Whether hard links with this scanned entry's device, inode and times may still be different files. A pool of disks behind FUSE
-/// passes their inode numbers on, and may have no time of change. A stamp that is believed does tell files apart.
-pub(crate) fn needs_proof(entry: &Entry, kind: FileSystem) -> bool {
-    !kind.keeps_true_inodes() && entry.file().is_none_or(|file| file.stamp.is_none())
-}
-
 /// Makes all that would be restored of `entry` part of its link, so that only names which agree in it are joined. For a
 /// regular file, that takes the hash of its `content`.
 pub(crate) fn narrow(entry: &mut Entry, content: u128) -> io::Result<()> {
     let kind = entry.file().is_none().then_some(&entry.kind);
     let marks = postcard::to_stdvec(&(entry.mode, entry.user, entry.group, &entry.attributes, kind, content));
     let hash = xxh3_64(&marks.map_err(io::Error::other)?);
-    entry.link.iter_mut().for_each(|link| link.0 ^= hash);
+    entry.link.iter_mut().for_each(|link| **link = (link.0 ^ hash, !link.1));
     Ok(())
+}
+
+/// Whether the link of an earlier backup's entry was [narrowed](narrow), given the link that a scan has just found.
+/// Names that were joined without proof may have been given another file's data.
+pub(crate) fn was_narrowed(old: &Entry, scanned: &Entry) -> bool {
+    old.link.as_ref().map(|link| !link.1) == scanned.link.as_ref().map(|link| link.1)
 }

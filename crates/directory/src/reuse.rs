@@ -15,6 +15,7 @@ use crate::{
     BackupOptions, Entry, File, Result,
     inventory::{Inventory, State},
     items::{Item, Items},
+    links,
     live::Live,
     pieces::Sender,
     read::SMALL_FILE_BYTES,
@@ -168,9 +169,13 @@ fn take_over_if_stamped_alike(old: Entry, Item { entry: new, seen }: &mut Item) 
     let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
     let size_and_time = |entry: &Entry| entry.file().map(|file| (file.bytes, entry.modified));
     let is_alike = marks(&old).is_some() && marks(&old) == marks(new);
+    let is_alike = is_alike && (!seen.link_needs_proof || links::was_narrowed(&old, new));
     seen.was_read_before = is_alike || marks(&old).is_none() && size_and_time(&old) == size_and_time(new);
     if is_alike {
         (new.kind, new.attributes) = (old.kind, old.attributes);
+        if seen.link_needs_proof {
+            new.link = old.link;
+        }
     }
     is_alike
 }

@@ -285,7 +285,7 @@ impl Scan<'_> {
         if let Kind::Symlink(target) = &mut entry.kind {
             *target = fs::readlinkat(directory, name, Vec::new())?.into_bytes().into();
         }
-        let link_needs_proof = links::needs_proof(&entry, kind);
+        let link_needs_proof = !kind.keeps_true_inodes();
         if link_needs_proof && entry.link.is_some() && entry.file().is_none() {
             links::narrow(&mut entry, 0)?;
         }

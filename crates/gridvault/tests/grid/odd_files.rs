@@ -476,6 +476,27 @@ fn nor_are_those_whose_sizes_and_times_agree_too() {
     assert_prints(script, "1 6 a a b b a b 644 600 ab 2");
 }
 
+/// strace gives the pool the type of NFS, whose stamps are believed. So the last night takes all over unread.
+#[test]
+fn files_of_a_pool_behind_nfs_are_told_apart_on_every_night() {
+    let script = r#"
+        mkdir -p pool/{a,b} view
+        for disk in a b; do
+            mount -t tmpfs none pool/$disk; echo $disk >pool/$disk/file; ln pool/$disk/{file,link}
+            touch -d @1000.5 pool/$disk/file
+        done
+        bindfs -f --ctime-from-mtime pool view & trap "kill $!" EXIT
+        until mountpoint -q view; do kill -0 $!; sleep 0.1; done
+        stat -c %i view/?/file | uniq | wc -l
+        for night in 1 2 3; do
+            strace -fqq -o calls -e trace=fstatfs -e inject=fstatfs:poke_exit=@arg2=69690000 \
+                gridvault backup pool view --json >summary
+            restored pool '?/*'; stat -c %h out/?/* | uniq
+        done
+        grep -oP '"read_files":\K\d+' summary"#;
+    assert_prints(script, "1 a a b b 2 a a b b 2 a a b b 2 0");
+}
+
 /// bindfs cannot tell where holes are.
 #[test]
 fn a_sparse_file_of_a_share_comes_back_with_holes_and_a_full_one_without() {
