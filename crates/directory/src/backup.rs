@@ -270,12 +270,10 @@ impl Backup<'_> {
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
         scanned.problems.extend(missing);
-        // What `replace` deletes is of this key, and has been compared.
-        let is_unproved = mount_points.is_place_unknown && !self.options.put.replace;
         if mount_points.is_place_unknown {
-            let what = "its mounts are compared only with its series, since supernodes are down";
-            let so = if is_unproved { ", so retention deletes no older version for it" } else { "" };
-            scanned.problems.push(Problem::new(Severity::Warning, "".as_ref(), format_args!("{what}{so}")));
+            let what = "its mounts are compared only with its series, since supernodes are down, so no older version is \
+                        deleted for it";
+            scanned.problems.push(Problem::new(Severity::Warning, "".as_ref(), what));
         }
         let so_far = Arc::new(SoFar {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
@@ -290,7 +288,7 @@ impl Backup<'_> {
             metadata: trust.into_metadata().into(),
             // The next backup of this path must look past one that has not been compared with the last.
             place: (!mount_points.is_place_unknown).then(|| place_of(self.path, self.options)),
-            is_unproved: self.options.put.is_unproved || is_unproved,
+            is_unproved: self.options.put.is_unproved || mount_points.is_place_unknown,
             salt: previous.map(|(root, _)| root.salt),
             findings: Findings { mount_above: expected.unwrap_or(0), ..self.options.put.findings.clone() },
             trailer: Some(so_far.clone()),

@@ -63,7 +63,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
     let put = args.version.options(&client, &config, &args.key).await?;
-    let (progress, began, done) = (put.progress.clone(), put.began.clone(), done(&put));
+    let (progress, began, done, replaces) = (put.progress.clone(), put.began.clone(), done(&put), put.replace);
     let exclusions = args.exclusions.read(&args.dir, client.options().timeout).await?;
     let options = BackupOptions {
         put,
@@ -124,8 +124,12 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         named(root),
         count(failed_files, "error")
     );
+    if began.get().is_some_and(SignedTime::is_too_late) {
+        return args.version.check_start(root);
+    }
     // A version that is unproved for another reason has had its warning.
-    if began.get().is_some_and(SignedTime::is_too_late) { args.version.check_start(root) } else { Ok(()) }
+    ensure!(!(replaces && root.facts.is_unproved), "the older versions are kept, since {} is unproved", named(root));
+    Ok(())
 }
 
 /// Names what a backup could not read when it was made.

@@ -90,7 +90,7 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
 
     let within = |config: &str, domain| {
         let pass = ClientConfig::read(&grid.path(config)).unwrap().credentials().unwrap();
-        Retrying(Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap())
+        Retrying(Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap(), |_| false)
     };
     assert_eq!(within("grid/client.toml", blue).look_up(ledger(), None).await.unwrap().version.0, 3);
     for domain in [blue, Domain::SHARED] {

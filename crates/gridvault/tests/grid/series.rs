@@ -1,9 +1,10 @@
 //! A backup's series: what goes by it, and that no guard guesses from a key's digits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{BlockApi, Facts, Retention};
-use gridvault_client::{Client, Options};
+use gridvault_api::{AdminCommand, BlockApi, Facts, Retention, Trail};
+use gridvault_client::{Client, Options, PutOptions};
+use gridvault_directory::BackupOptions;
 
 use crate::{harness::Grid, odd_files::assert_prints};
 
@@ -164,4 +165,29 @@ async fn a_mount_at_or_above_the_top_is_missed_after_a_backup_by_0_2_0() {
     );
     let later = grid.shell_with_mounts(&later).unwrap().succeeds();
     assert_eq!(String::from_utf8_lossy(&later.stdout), "0\n1\n1\n1\n1\n0\n0\n", "{}", later.stderr);
+}
+
+/// The mount ends with the script that makes it, so the later backups lack it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_backup_whose_path_is_out_of_reach_displaces_nothing_and_hides_no_mount() {
+    let grid = Grid::up("--nodes 12");
+    let first = "mkdir -p srv/data; touch srv/motd; gridvault backup web/a srv
+                 mount -t tmpfs none srv/data; echo kept >srv/data/db; gridvault backup web/b srv";
+    let Some(first) = grid.shell_with_mounts(first) else { return };
+    first.succeeds();
+
+    let mut gateway = grid.gateway();
+    gateway.1 = |command| matches!(command, AdminCommand::ReadTrail(Trail::Place(_)));
+    let (host, gateway) = (gridvault_os::OsHost::current(), Arc::new(gateway));
+    let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
+    let client = Client::new(host, vec![grid.endpoint()], move |_| Ok(gateway.clone()), options);
+    let put = PutOptions { replace: true, refuse_empty: true, ..PutOptions::default() };
+    let (key, options) = ("web/a".parse().unwrap(), BackupOptions { put, ..BackupOptions::default() });
+    let root = gridvault_directory::back_up(&client, &key, &grid.path("srv"), options).await.unwrap().stored.root;
+    let versions = grid.versions("web/a");
+
+    grid.run("expire web/ --together --keep-last 1 --now").succeeds();
+    assert_eq!(grid.run("restore web/b - data/db").succeeds().stdout, b"kept\n");
+    assert_eq!((versions, root.facts.is_unproved), (vec![1, 2], true));
+    grid.run("backup web/a srv --replace").exits(1);
 }

@@ -406,11 +406,17 @@ fn while_a_supernode_is_down_backups_go_round_their_last_versions_and_hide_no_mi
         }
         # Only a key whose own supernode is down may have to wait, unless it asks whether its token has sealed.
         is_down() { ! gridvault put $1 --unsealed --timeout 5s -- echo probe; }
+        # Without its path's record, a directory is stored all the same, and replaces nothing.
+        replace() {
+            gridvault backup dir$1/x dir$1 --replace --unsealed --timeout 30s 2>said$1 && return
+            cat said$1 >&2; grep -q 'compared only with its series' said$1 &&
+                grep -q "older versions are kept, since dir$1/x version 2 is unproved" said$1
+        }
         night() {
             { ! as_sealer put db$1/2027-01-04 --timeout 30s -- echo $1 || echo "db$1 has dropped its secret"; } &
             { ! gridvault put db$1/2027-01-05 --timeout 30s -- echo $1 || echo "db$1's new token has dropped it"; } &
             { ! gridvault backup srv$1/x srv$1 --replace --unsealed --timeout 30s || echo "srv$1 has hidden its mount"; } &
-            { gridvault backup dir$1/x dir$1 --replace --unsealed --timeout 30s || is_down dir$1/x || echo "dir$1 has waited"; } &
+            { replace $1 || is_down dir$1/x || echo "dir$1 has waited"; } &
             disk $1 --unsealed --timeout 30s || is_down disk$1/x || echo "disk$1 has waited"; wait
         }"#;
     grid.token("sealer", "--role append --domain default");

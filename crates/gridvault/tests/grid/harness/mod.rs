@@ -276,7 +276,7 @@ impl Grid {
     /// Like [`Self::gateway`], with the token in the configuration of this name.
     pub fn gateway_as(&self, config: &str) -> Retrying {
         let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().credentials().unwrap();
-        Retrying(Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap())
+        Retrying(Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap(), |_| false)
     }
 }
 

@@ -13,7 +13,9 @@ use gridvault_grpc::Remote;
 use super::TIMEOUT;
 
 /// Repeats a call that fails as `Unavailable`, which any may on a busy machine (P4). Every other answer is passed on.
-pub struct Retrying(pub Remote);
+///
+/// The commands that the second field picks are never answered, as if their supernodes were down.
+pub struct Retrying(pub Remote, pub fn(&AdminCommand) -> bool);
 
 async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     let started = Instant::now();
@@ -90,6 +92,9 @@ impl AdminApi for Retrying {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
+        if self.1(&command) {
+            return Err(Error::Unavailable("its supernodes are down".into()));
+        }
         repeat(|| self.0.execute(command.clone())).await
     }
 }
