@@ -276,6 +276,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3494 [An erasure names the versions that keep deleted bytes](3494-an-erasure-names-the-versions-that-keep-deleted-bytes.md)
 - 3520 [A command succeeds only once its rule holds](3520-a-command-succeeds-once-its-rule-holds.md)
 - 3521 [A report is a lower bound, or says "unknown"](3521-a-report-is-a-lower-bound.md)
+- 3830 [A drive that owes an answer is in no margin](3830-a-drive-that-owes-an-answer-is-in-no-margin.md)
 
 ## Testing
 

@@ -162,6 +162,8 @@ pub struct Timing {
     pub read: Duration,
     /// Every read of the device's last check has failed. It may take writes all the same.
     pub answers_no_read: bool,
+    /// For how long the test read that is under way has gone unanswered, whatever may excuse that.
+    pub tested_for: Duration,
 }
 
 /// A leader's report on its supernode.

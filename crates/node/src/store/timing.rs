@@ -193,6 +193,7 @@ impl Store {
         Timing {
             read,
             answers_no_read: counts.answers_no_read,
+            tested_for: self.timer.reads.lock().tested_for(now),
             stalled_for: commits.stalled_for.max(hangs_for),
             ..commits
         }

@@ -99,6 +99,11 @@ impl ReadMeter {
         (self.had_a_late_job, self.checked) = (false, (counts.device_checks, now));
     }
 
+    /// See [`Timing::tested_for`](crate::report::Timing::tested_for).
+    pub fn tested_for(&self, now: Duration) -> Duration {
+        self.test.map_or(Duration::ZERO, |test| now.saturating_sub(test.began))
+    }
+
     /// [`Timing::read`](crate::report::Timing::read), and for how long a read has hung. Both are zero until the trouble
     /// has lasted.
     pub fn timing(&mut self, counts: ReadCounts, now: Duration) -> (Duration, Duration) {

@@ -22,6 +22,7 @@ use self::{
 use crate::{
     QUORUM, SLOTS,
     clock::ClockReading,
+    detector::timeouts::STALLED,
     map::{Holder, Map, Membership, NodeId, Supernode},
     placement::{HealthView, plan, stopped_supernode},
     report::{Condition, Contents, DiskReport, NodeReport, Survey},
@@ -34,7 +35,7 @@ const HANGS_AFTER: Duration = Duration::from_secs(30);
 pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulletin) -> Status {
     let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
     let mut health_view = HealthView::new(map, reports.clone());
-    health_view.mark_unresponsive(|_, disk| is_unresponsive(disk));
+    health_view.mark_unresponsive(|_, disk| is_overdue(disk) || disk.timing.answers_no_read);
     let all = || map.supernodes.values();
     let surveys = || all().map(|supernode| health_view.survey(supernode));
     let sum = |field: fn(Contents) -> u64| total(all().map(|supernode| field(contents(supernode, &health_view))));
@@ -240,7 +241,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             host: member.info.host.clone(),
             rack: member.info.rack.clone(),
             disks: member.disks.len().max(disks.len()) as u32,
-            failed_disks: (missing + disks.iter().filter(|disk| disk.failed || is_unresponsive(disk)).count()) as u32,
+            failed_disks: (missing + disks.iter().filter(|disk| has_failed(disk)).count()) as u32,
             full_disks: disks.iter().filter(|disk| disk.full).count() as u32,
             slots: owned.get(&node).copied().unwrap_or(0) as u32,
             draining,
@@ -261,8 +262,13 @@ fn takes_writes(disk: &DiskReport) -> bool {
     !disk.full && !hangs(disk)
 }
 
-fn is_unresponsive(disk: &DiskReport) -> bool {
-    hangs(disk) || disk.timing.answers_no_read
+/// A disk that owes an answer counts in no margin, since those are lower bounds. It may only be busy or spinning up.
+fn is_overdue(disk: &DiskReport) -> bool {
+    disk.timing.stalled_for.max(disk.timing.tested_for) >= STALLED
+}
+
+fn has_failed(disk: &DiskReport) -> bool {
+    disk.failed || hangs(disk) || disk.timing.answers_no_read
 }
 
 pub fn hangs(disk: &DiskReport) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health};
-use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Hardware, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
 use crate::scrubs::grid_with_a_backup;
@@ -40,6 +40,26 @@ fn a_drive_that_answers_no_read_leaves_the_margin_within_seconds_though_nothing_
         grid.inject_disk_fault(&peers[1..2], DiskFault::Unreadable(1.0));
         grid.wait(Duration::from_secs(6));
         assert_eq!(grid.status().margin.nodes, 2, "with a coordinator: {has_a_coordinator}");
+    }
+}
+
+#[test]
+fn a_drive_that_hangs_leaves_the_margins_within_seconds_though_nothing_uses_it() {
+    for hang in [DiskFault::Stalled, DiskFault::SlowReads(100_000)] {
+        for (has_a_coordinator, after_ms) in [(true, 0), (true, 1700), (true, 3400), (false, 2000)] {
+            let grid = SimGrid::new(1, Shape { nodes: 13, hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+            grid.back_up("monday", &grid.data(20_000));
+            assert_eq!(grid.settle().write_margin.nodes, 1);
+            let coordinators = grid.coordinators().into_iter().filter(|_| !has_a_coordinator);
+            grid.strike(&Vec::from_iter(coordinators), ProcessFault::Kill);
+            grid.wait(Duration::from_millis(after_ms));
+            grid.inject_disk_fault(&grid.peers()[1..2], hang);
+            grid.wait(Duration::from_secs(8));
+            let status = grid.status();
+            let case = format!("{hang:?} after {after_ms} ms, with a coordinator: {has_a_coordinator}");
+            assert_eq!((status.margin.nodes, status.write_margin.nodes), (2, 0), "{case}");
+            assert!(status.nodes.iter().all(|node| node.failed_disks == 0), "it may only be spinning up: {case}");
+        }
     }
 }
 
