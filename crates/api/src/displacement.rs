@@ -34,6 +34,8 @@ pub struct Displacement {
     /// The versions are copies, and go because their originals have been deleted. Their tombstones are then those of
     /// originals, and do not keep that grid from copying them again, should it get them back.
     pub is_copied: bool,
+    /// Its judge does not know which versions [lack proof](Root::lacks_proof). It is [`Error::Denied`] if a successor does.
+    pub ignores_proof: bool,
     /// Any further successors. The gateway has their leaders look for them, so they do not reach that of
     /// the request.
     #[serde(skip)]
@@ -47,6 +49,11 @@ pub struct Displacement {
 impl Root {
     pub fn name(&self) -> VersionName {
         VersionName { version: self.version, id: self.id }
+    }
+
+    /// Whether it is [unproved](crate::Facts::is_unproved), or a copy that [awaits its source](crate::Facts::awaits_source).
+    pub fn lacks_proof(&self) -> bool {
+        self.facts.is_unproved || self.facts.awaits_source
     }
 }
 
@@ -91,7 +98,8 @@ impl Displacement {
 
     /// Refuses what is over a limit, or makes no sense in a request on `key`.
     pub fn check(&self, key: &Key) -> Result<()> {
-        let Self { versions, successors, successors_elsewhere, versions_elsewhere, is_copied: _ } = self;
+        let Self { versions, successors, successors_elsewhere, versions_elsewhere, is_copied: _, ignores_proof: _ } =
+            self;
         let count = versions.len() + versions_elsewhere.len();
         let doomed = BTreeSet::from_iter(self.all_versions(key).take(MAX_DISPLACED).map(|(key, it)| (key, it.version)));
         if count == 0 || doomed.len() < count || !versions.is_sorted_by_key(|name| name.version) {

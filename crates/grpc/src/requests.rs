@@ -71,7 +71,11 @@ impl Wire for RootRequest {
 
 fn take_action(request: &mut proto::WriteRootRequest) -> Result<Action> {
     let invalid = |why: &str| Err(Error::Invalid(why.into()));
-    let retain: Option<Retention> = Wire::decode(request.retain.take())?;
+    let knows_proof = request.retain.iter().flat_map(|it| &it.facts).any(|facts| facts.awaits_source.is_some());
+    let mut retain: Option<Retention> = Wire::decode(request.retain.take())?;
+    if let Some(Retention { facts, .. }) = &mut retain {
+        facts.awaits_source |= facts.origin.is_some() && !knows_proof;
+    }
     let lock: Option<(Option<Version>, Until)> = Wire::decode(request.lock.take())?;
     let delete = request.delete.map(|delete| match delete {
         Delete::Only(version) => Deletion::Only(Version(version)),
@@ -126,10 +130,32 @@ impl Wire for (Option<Version>, Until) {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::{Displacement, Root};
+    use gridvault_api::{Displacement, Origin, Root};
     use gridvault_block::{Address, Child, Receipt, Subtree};
 
     use super::*;
+
+    #[test]
+    fn a_client_that_knows_no_proof_is_told_by_its_displacements_and_copies() {
+        let key: gridvault_api::Key = "db".parse().unwrap();
+        let encoded = |action: Action| RootRequest::new(RequestId([1; 16]), Epoch(1), key.clone(), action).encode();
+        let receipt = Receipt::blank(Child { address: Address([0; 32]), subtree: Subtree::leaf(0) }, Epoch(1));
+        for (is_old, is_copied) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut message = encoded(Displacement { is_copied, ..Displacement::default() }.into());
+            message.displace.as_mut().unwrap().weighs_proof &= !is_old;
+            let request = RootRequest::decode(message).unwrap();
+            assert_eq!(request.displacement().unwrap().ignores_proof, is_old && !is_copied);
+
+            let mut retention = Retention::of(receipt);
+            let id = Root::blank(key.clone()).id;
+            let origin = Origin { grid: 1, id, version: Version(1), began_ms: 1, time_ms: 2 };
+            retention.facts.origin = is_copied.then(|| origin.into());
+            let mut message = encoded(retention.into());
+            message.retain.as_mut().unwrap().facts.as_mut().unwrap().awaits_source.take_if(|_| is_old);
+            let request = RootRequest::decode(message).unwrap();
+            assert_eq!(request.retention().unwrap().facts.awaits_source, is_old && is_copied);
+        }
+    }
 
     #[test]
     fn of_all_combinations_of_fields_only_the_documented_are_accepted_and_those_lose_nothing() {

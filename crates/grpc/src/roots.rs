@@ -157,7 +157,7 @@ impl Wire for (Facts, Bytes) {
             unproved: facts.is_unproved,
             has_no_dead_bytes: facts.has_no_dead_bytes,
             place: facts.place.map(|place| Bytes::copy_from_slice(&place)),
-            awaits_source: facts.awaits_source,
+            awaits_source: Some(facts.awaits_source),
             has_no_mounts: facts.has_no_mounts,
             mount_above: facts.mount_above.into(),
             missing_mounts: facts.missing_mounts.into(),
@@ -214,7 +214,7 @@ impl Wire for (Facts, Bytes) {
             is_unproved: facts.unproved,
             has_no_dead_bytes: facts.has_no_dead_bytes,
             place: facts.place.map(|place| exactly(&place, "a directory's place")).transpose()?,
-            awaits_source: facts.awaits_source,
+            awaits_source: facts.awaits_source.unwrap_or_default(),
             has_no_mounts: facts.has_no_mounts,
             mount_above: facts.mount_above.try_into().unwrap_or(u8::MAX),
             missing_mounts: facts.missing_mounts.into(),
@@ -237,12 +237,16 @@ impl Wire for Box<Displacement> {
             successors: all.map(encode).collect(),
             is_copied: self.is_copied,
             versions_elsewhere: elsewhere.map(encode).collect(),
+            weighs_proof: !self.ignores_proof,
         }
     }
 
     fn decode(message: proto::Displacement) -> Result<Self> {
-        let proto::Displacement { versions, successors, is_copied, versions_elsewhere } = message;
-        let mut new = Displacement { versions: Wire::decode(versions)?, is_copied, ..Displacement::default() };
+        let proto::Displacement { versions, successors, is_copied, versions_elsewhere, weighs_proof } = message;
+        // A mirror judges nothing: it follows what its source has deleted.
+        let ignores_proof = !weighs_proof && !is_copied;
+        let mut new =
+            Displacement { versions: Wire::decode(versions)?, is_copied, ignores_proof, ..Displacement::default() };
         for proto::Successor { key, name } in versions_elsewhere {
             new.versions_elsewhere.push((Key::try_from(key.unwrap_or_default())?, required(name, "a version's name")?));
         }

@@ -243,6 +243,8 @@ pub struct Rely {
     pub leader: Leader,
     pub domain: Domain,
     pub successors: Vec<(Key, Vec<gridvault_api::VersionName>)>,
+    /// See [`gridvault_api::Displacement::ignores_proof`].
+    pub ignores_proof: bool,
 }
 
 /// A domain has a ticket for each use, so that voiding one fails no request of the other.

@@ -82,17 +82,17 @@ impl Gateway {
             self.lookout().note_refused_deletion(key).await;
             return Err(denied);
         }
+        let &Displacement { is_copied, ignores_proof, .. } = displacement;
         let of_key = |(key, versions): (Key, _)| {
             let successors = if key == request.key { displacement.successors.clone() } else { Vec::new() };
-            let displace =
-                Displacement { versions, successors, is_copied: displacement.is_copied, ..Default::default() };
+            let displace = Displacement { versions, successors, is_copied, ignores_proof, ..Default::default() };
             RootRequest::new(request.id, request.epoch, key, displace)
         };
         let mut pending = Vec::from_iter(by_key(displacement.all_versions(&request.key)).into_iter().map(of_key));
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         loop {
             let before = pending.len();
-            match self.try_displacing(&mut pending, &successors, is_awaited).await {
+            match self.try_displacing(&mut pending, &successors, ignores_proof, is_awaited).await {
                 Ok(()) => return Ok(()),
                 // R2: the leader may have forgotten an attempt that succeeded.
                 Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
@@ -115,6 +115,7 @@ impl Gateway {
         &self,
         pending: &mut Vec<RootRequest>,
         successors: &ByKey,
+        ignores_proof: bool,
         is_awaited: IsAwaited<'_>,
     ) -> Result<()> {
         let map = self.router.map.current()?;
@@ -124,7 +125,7 @@ impl Gateway {
         if !is_awaited() {
             return Err(Error::Unavailable("the deletion is no longer wanted".into()));
         }
-        if !self.rely_on(&map, successors).await? {
+        if !self.rely_on(&map, successors, ignores_proof).await? {
             gridvault_protocol::mark("a deletion whose successor in another key is gone");
             pending.iter_mut().for_each(|request| request.doom(Error::Conflict));
         }
@@ -155,13 +156,13 @@ impl Gateway {
     }
 
     /// Whether all the successors stand.
-    async fn rely_on(&self, map: &Map, successors: &ByKey) -> Result<bool> {
+    async fn rely_on(&self, map: &Map, successors: &ByKey, ignores_proof: bool) -> Result<bool> {
         let mut calls = Vec::new();
         for (supernode, places) in by_supernode(map, successors.iter().map(|(key, _)| key.address()).enumerate())? {
             for some in places.chunks(KEYS_IN_A_CALL) {
                 let (domain, successors) = (self.grant.domain, some.iter().map(|&it| successors[it].clone()).collect());
-                calls
-                    .push(self.router.ask_leader(supernode, move |leader| Rely { leader, domain, successors }).boxed());
+                let rely = move |leader| Rely { leader, domain, successors, ignores_proof };
+                calls.push(self.router.ask_leader(supernode, rely).boxed());
             }
         }
         stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).try_all(std::future::ready).await

@@ -196,6 +196,9 @@ impl Leader {
         if !stand(&state) {
             return Ok(false);
         }
+        if request.ignores_proof {
+            successors.iter().try_for_each(|(key, names)| state.roots.check_proof(*domain, key, names))?;
+        }
         let honoured_in = self.tickets().note(&request);
         let applied = self.chain.snapshot_where(|snapshot| snapshot.state.position >= honoured_in);
         Ok(stand(&within(OPENING_TIMEOUT, "a supernode's peers", applied).await?.state))

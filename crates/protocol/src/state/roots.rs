@@ -313,6 +313,18 @@ impl Roots {
                 .is_some_and(|newest| !newest.is_delete_marker() || names.contains(&newest.name()))
     }
 
+    /// R25: refuses these successors to a judge that would take any of them for proved, and be wrong.
+    pub fn check_proof(&self, domain: Domain, key: &Key, names: &[VersionName]) -> Result<()> {
+        let mut successors = names.iter().filter_map(|name| self.keys.get(key)?.live.get(&name.version));
+        match successors.find(|root| root.domain == domain && root.lacks_proof()) {
+            None => Ok(()),
+            Some(Root { version, .. }) => Err(Error::Denied(format!(
+                "version {version} of {key} is unproved or awaits its source, and this client would delete others for \
+                 it; upgrade the client"
+            ))),
+        }
+    }
+
     fn displaced(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
         let names = request.displacement().into_iter().flat_map(|it| &it.versions);
         names.filter_map(|name| self.find(by, &request.key, name)).collect()

@@ -53,6 +53,25 @@ fn r24_removing_a_spoilt_night_beside_a_policy_leaves_the_good_one() {
 }
 
 #[test]
+fn r25_a_judge_that_ignores_proof_deletes_nothing_for_an_unproved_version() {
+    for keys in [["db", "db"], ["db/1", "db/2"]] {
+        for (is_unproved, ignores_proof) in [(true, true), (true, false), (false, true)] {
+            let grid = SimGrid::new(7, Shape::default());
+            let acme = tenant(&grid, "acme", Role::Write);
+            let whole = put(&grid, &acme, keys[0]);
+            let leaf = write_leaf(&grid, &grid.peers()[0], &acme).unwrap();
+            let retention = Retention { facts: Facts { is_unproved, ..Facts::default() }, ..Retention::of(leaf) };
+            let next = change(&grid, &acme, keys[1], retention).unwrap().unwrap();
+            let outcome =
+                change(&grid, &acme, keys[0], Displacement { ignores_proof, ..displacement(&whole, &[&next]) });
+            let must_stay = is_unproved && ignores_proof;
+            assert_eq!(matches!(outcome, Err(Error::Denied(_))), must_stay, "{outcome:?}");
+            assert_eq!(left(&grid, &acme, Shelf::Versions).contains(&format!("{}:1", keys[0])), must_stay);
+        }
+    }
+}
+
+#[test]
 fn removing_another_key_does_not_cost_a_policy_its_pass() {
     let grid = SimGrid::new(7, Shape::default());
     let acme = tenant(&grid, "acme", Role::Write);
@@ -231,7 +250,7 @@ fn r24_a_deletion_within_one_key_first_stops_those_that_rely_on_its_version() {
         let [old, new] = ["db"; 2].map(|key| put(&grid, &acme, key));
         let (node, leader) = (&grid.peers()[0], grid.supernode().leader().unwrap().1);
         let successors = vec![(old.key.clone(), vec![old.name()])];
-        assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors }), Ok(true));
+        assert_eq!(grid.ask(node, &Rely { leader, domain: acme.domain, successors, ignores_proof: false }), Ok(true));
         let request = request_on(&grid, &old, displacement(&old, &[&new]));
         let write = WriteRoot { leader, by: acme.into(), request };
         assert_eq!([(); 2].map(|()| grid.ask(node, &write).is_ok()), [false, true], "seed {seed}");
