@@ -332,10 +332,10 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     };
     let [old, new, other] = [1, 2, 3].map(|n| VersionName { version: Version(n.into()), id: VersionId([n; 16]) });
     let displacement = Displacement {
-        ignores_proof: true,
         versions: vec![old],
         successors: vec![new],
         is_copied: true,
+        ignores_proof: false,
         successors_elsewhere: vec![(key.clone(), other)],
         versions_elsewhere: vec![(key.clone(), old)],
     };
