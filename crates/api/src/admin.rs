@@ -166,8 +166,12 @@ pub enum AdminCommand {
     DismissLostJobs,
     /// Read a trail of the caller's domain, as far as its prefix covers the keys. It needs only the read role.
     ReadTrail(crate::Trail),
-    /// Ask whether the caller's token has ever sealed a backup. It needs only the read role.
-    HasSealed,
+    /// Ask whether a plain backup of `key` may have forgotten its secret. If not, or if plain text `is_meant`, other tokens'
+    /// secrets count no more for the caller's. It needs the right to store the key.
+    BeginPlain {
+        key: crate::Key,
+        is_meant: bool,
+    },
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -279,7 +283,7 @@ pub enum AdminReply {
     /// For a change of a domain that has [`DomainChange::Rules`]: the same changes, with the policies that have resulted.
     Merged(Vec<DomainChange>),
     Steps(crate::Steps),
-    HasSealed(bool),
+    HasSealed(Option<crate::Sealer>),
 }
 
 /// The result of [`AdminCommand::Preview`].

@@ -44,6 +44,9 @@ pub struct Facts {
     /// Where a directory was read, if its writer says: 8 bytes of a hash of the machine and the path, and 8 of one that also
     /// covers what was left out.
     pub place: Option<[u8; 16]>,
+    /// A hash of the mounts that a directory has, keyed by its secret. Retention compares by it those that have no key, series or
+    /// path in common. A backup has none if the one that it was compared with has none, so that it can displace that.
+    pub mounts: Option<u64>,
 }
 
 impl Facts {
@@ -51,6 +54,10 @@ impl Facts {
 
     pub fn of(kind: Kind) -> Self {
         Self { kind, ..Self::default() }
+    }
+
+    pub fn may_have_mounts(&self) -> bool {
+        self.kind == Kind::Directory && (!self.has_no_mounts || self.mount_above > 0)
     }
 
     pub fn is_plain_version(&self) -> bool {

@@ -62,7 +62,7 @@ pub use status::{
 };
 pub use stems::Stems;
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
-pub use trail::{Homes, MAX_STEPS, Mounts, Step, Steps, Trail, place_of};
+pub use trail::{Homes, MAX_STEPS, Mounts, Sealer, Step, Steps, Trail, place_of};
 
 /// Everything that a gateway serves: the block API and the admin API.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::try_join3;
-use gridvault_api::{self as api, AdminCommand, AdminReply, Key, Kind, Series, Steps, Trail};
+use gridvault_api::{self as api, AdminCommand, AdminReply, Key, Kind, Sealer, Series, Steps, Trail};
 
 use crate::{Client, Error, Result};
 
@@ -23,16 +23,25 @@ impl Client {
         }
     }
 
-    /// For a plain backup of `key`. It is refused if this token has ever sealed a backup. A new token has not, so it is also
-    /// refused if the last backup of its key or its series is sealed. It times out unless all that is known.
+    /// Tells the grid that plain text is meant, so that other tokens' secrets hold up no later backup of this one.
+    pub async fn mean_plain_text(&self, key: &Key) -> Result<()> {
+        self.execute(AdminCommand::BeginPlain { key: key.clone(), is_meant: true }).await.map(drop)
+    }
+
+    /// For a plain backup of `key`. It is refused if this token has ever sealed a backup. A token's first is also refused if
+    /// another that could write this key has, and any if the last backup of its key or its series is sealed. It times out unless
+    /// all that is known.
     pub async fn refuse_forgotten_secret(&self, key: &Key, stated: Option<&Series>) -> Result<()> {
         let refusal = |evidence: String| {
             let why = "but this backup has no --secret; if plain text is meant, pass --unsealed";
             Err(Error::Refused(api::Error::Denied(format!("{evidence}, {why}"))))
         };
         let of_token = async {
-            match self.execute(AdminCommand::HasSealed).await? {
-                AdminReply::HasSealed(false) => Ok(()),
+            match self.execute(AdminCommand::BeginPlain { key: key.clone(), is_meant: false }).await? {
+                AdminReply::HasSealed(None) => Ok(()),
+                AdminReply::HasSealed(Some(Sealer::OtherToken)) => {
+                    refusal("this token is new, and a backup of another that may write this key is sealed".into())
+                }
                 _ => refusal("an earlier backup of this token is sealed".into()),
             }
         };

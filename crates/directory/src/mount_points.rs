@@ -35,6 +35,8 @@ pub(crate) struct Expected {
     pub above: Option<u8>,
     /// Of a backup by release 0.2.0, which did not record that, but did record the top's volume.
     without_above: Option<Trust>,
+    /// All the earlier backups were looked for, and each has its [`gridvault_api::Facts::mounts`].
+    pub names_its_mounts: bool,
     /// No earlier backup was found.
     pub is_first: bool,
     /// The last backup of the same machine and path is out of reach, though that of the series is not.
@@ -48,6 +50,7 @@ impl Expected {
     pub async fn add(&mut self, client: &Client, earlier: &Predecessors, previous: Option<&Previous>) -> Result<()> {
         self.is_place_unknown = earlier.is_place_unknown;
         self.is_first = earlier.roots.is_empty() && earlier.above.is_none();
+        self.names_its_mounts = earlier.roots.iter().all(|root| root.facts.mounts.is_some());
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
@@ -83,12 +86,18 @@ impl Expected {
     }
 }
 
+fn name(path: &Path) -> Vec<u8> {
+    [b"/", path.as_os_str().as_encoded_bytes(), &[0]].concat()
+}
+
+pub(crate) fn name_of_all(mounts: &HashSet<PathBuf>) -> Vec<u8> {
+    [b'!'].into_iter().chain(BTreeSet::from_iter(mounts).into_iter().flat_map(|it| name(it))).collect()
+}
+
 /// A backup that may lack others besides also gets a name for "all but those that are `present`".
 pub(crate) fn names_of_missing(problems: &[Problem], present: Option<&HashSet<PathBuf>>) -> Vec<Vec<u8>> {
-    let name = |path: &Path| [b"/", path.as_os_str().as_encoded_bytes(), &[0]].concat();
     let missing = BTreeSet::from_iter(problems.iter().filter(|it| is_about_a_missing_one(it)).map(relative));
-    let others = present
-        .map(|all| [b'!'].into_iter().chain(BTreeSet::from_iter(all).into_iter().flat_map(|it| name(it))).collect());
+    let others = present.map(name_of_all);
     let mut names = Vec::from_iter(missing.into_iter().map(name).chain(others));
     // A missing mount makes a root incomplete and distrusted, which would hide that it is so for another reason too.
     for (severity, name) in [(Severity::Doubt, "doubt"), (Severity::Gap, "gap"), (Severity::Loss, "loss")] {

@@ -78,7 +78,7 @@ impl Source {
         self.read(&mut inventory, Some(&stamps), first_round)?;
         let mut inventory = self.follow_changes(inventory)?;
         let with_files = mount_points::check(&mut inventory, mount_points, &self.options)?;
-        self.finish(inventory, &with_files, mount_points.unknown.as_deref())
+        self.finish(inventory, &with_files, mount_points)
     }
 
     /// Scans again if the tree has changed, and reads what has turned up.
@@ -217,8 +217,9 @@ impl Source {
         self,
         Inventory { items, mut problems, .. }: Inventory,
         mount_points: &HashSet<PathBuf>,
-        why_unchecked: Option<&str>,
+        expected: &mount_points::Expected,
     ) -> Result<Totals> {
+        let why_unchecked = expected.unknown.as_deref();
         let (mut catalog, mut kept, mut has_files) = (Spooler::default(), 0, false);
         // An entry that has gone or failed is kept only if the next lies in it.
         let (mut doubtful, mut live) = (None::<Entry>, Live::default());
@@ -268,6 +269,7 @@ impl Source {
             has_no_dead_bytes: live.gaps(self.sent_bytes).next().is_none(),
             doubt: doubts.into_iter().flatten().max(),
             missing_mounts: mount_points::names_of_missing(&problems, why_unchecked.map(|_| mount_points)),
+            mounts: expected.names_its_mounts.then(|| mount_points::name_of_all(mount_points)),
             ..Findings::default()
         };
         let unchecked = why_unchecked.map(|why| {

@@ -1,22 +1,35 @@
 //! Adds the steps that a supernode owes to [trails](gridvault_api::Trail): those that a gateway could not add, and once those of
-//! its roots from before disk format 12, whose sealing tokens it also marks. The grid is not settled until all are added.
+//! its roots from before disk format 12, whose tokens it also marks, and to whose mounts it leaves hints. The grid is not
+//! settled until all are added.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Grant, MAX_STEPS, Result, Root, Serial, Step, Trail};
+use gridvault_api::{Grant, Homes, MAX_STEPS, Result, Root, Serial, Stems, Step, Trail};
 use gridvault_block::Domain;
 use gridvault_protocol::state::{Hint, Owed, State, TrailChange};
 use gridvault_wire::trails::NewStep;
 use tokio::time::sleep;
 
-use crate::{Node, gateway::Gateway, leader::Leader};
+use crate::{
+    Node,
+    gateway::{Gateway, is_found_only_by_hints},
+    leader::Leader,
+};
 
 const AT_ONCE: usize = 64;
 const PAUSE: Duration = Duration::from_secs(1);
 
 enum Note {
-    Sealer(Serial),
+    /// A root does not tell its token's prefix, so the whole domain is marked.
+    Sealer(Domain, Serial),
+    SealedCopy(Domain),
+    Plain(Serial),
+    Hint(Domain, Hint),
     Step(Domain, Trail, NewStep),
 }
 
@@ -63,15 +76,31 @@ impl Node {
     async fn send(self: &Arc<Self>, note: &Note) -> Result<()> {
         let gateway = |domain| Gateway::new(self, Grant::retention(domain), None);
         match note {
-            Note::Sealer(token) => gateway(Domain::SHARED).trails().mark(*token).await,
+            Note::Sealer(domain, token) => gateway(*domain).trails().mark(*token).await,
+            Note::SealedCopy(domain) => gateway(*domain).trails().set(Homes::of_prefix(*domain, "")).await,
+            Note::Plain(token) => gateway(Domain::SHARED).trails().set(Homes::of_plain_token(*token)).await,
+            Note::Hint(domain, hint) => gateway(*domain).add_hint(hint.stem, &hint.key, hint.time_ms).await,
             Note::Step(domain, trail, step) => gateway(*domain).trails().add(trail, step).await,
         }
     }
 }
 
 fn notes_of(state: &State) -> Vec<Note> {
-    let sealed = state.roots.keeping().filter(|root| root.facts.seal.is_some() && !root.is_copy());
-    let sealers = std::collections::BTreeSet::from_iter(sealed.map(|root| root.token));
+    let backups = state.roots.keeping().filter(|root| root.facts.seal.is_some() || !root.is_copy());
+    let writers = BTreeSet::from_iter(backups.map(|it| (it.domain, it.token, it.facts.seal.is_some(), it.is_copy())));
+    let marks = writers.into_iter().map(|(domain, token, is_sealed, is_copy)| match (is_sealed, is_copy) {
+        (true, false) => Note::Sealer(domain, token),
+        (true, true) => Note::SealedCopy(domain),
+        (false, _) => Note::Plain(token),
+    });
+    let mut with_mounts = Vec::from_iter(state.roots.live().filter(|root| is_found_only_by_hints(root)));
+    with_mounts.sort_by_key(|root| root.time_ms);
+    let under_stems = with_mounts
+        .into_iter()
+        .flat_map(|root| Stems::of(root.domain, &root.key).numberless.into_iter().map(move |stem| (stem, root)));
+    let hints = BTreeMap::from_iter(under_stems).into_iter().map(|(stem, root)| {
+        Note::Hint(root.domain, Hint { stem, token: root.token, time_ms: root.time_ms, key: root.key.clone() })
+    });
     let mut series = BTreeMap::<_, Vec<&Root>>::new();
     for root in state.roots.live().filter(|root| *root.series.as_key() != root.key) {
         series.entry((root.domain, &root.series)).or_default().push(root);
@@ -85,5 +114,5 @@ fn notes_of(state: &State) -> Vec<Note> {
             Some(Note::Step(root.domain, Trail::Series(root.series.clone()), step))
         })
     });
-    sealers.into_iter().map(Note::Sealer).chain(steps).collect()
+    marks.chain(hints).chain(steps).collect()
 }

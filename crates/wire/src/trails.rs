@@ -14,7 +14,7 @@ requests! {
     230: AddStep => (), on Ask;
     231: ReadTrail => Steps, on Ask;
     232: MarkSealer => (), on Ask;
-    233: HasSealed => bool, on Ask;
+    233: HasSealed => Marks, on Ask;
     234: OweStep => (), on Ask;
 }
 
@@ -64,4 +64,11 @@ pub struct MarkSealer {
 pub struct HasSealed {
     pub leader: Leader,
     pub home: Address,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Marks {
+    pub at_home: bool,
+    /// At [`gridvault_api::Homes::beside`] it. Of no meaning if the home has a mark.
+    pub beside: bool,
 }

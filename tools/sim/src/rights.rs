@@ -52,7 +52,8 @@ pub fn to_watch(grant: &Grant) -> Right {
 pub fn to_order(grant: &Grant, command: &AdminCommand) -> Right {
     let may = match command {
         AdminCommand::ReportJob(report) => grant.role >= Role::Append && may_name(grant, &report.key),
-        AdminCommand::ReadTrail(_) | AdminCommand::HasSealed => grant.role >= Role::Read,
+        AdminCommand::BeginPlain { key, .. } => grant.role >= Role::Append && may_name(grant, key),
+        AdminCommand::ReadTrail(_) => grant.role >= Role::Read,
         _ => grant.role == Role::Admin,
     };
     if may { Right::Depends } else { Right::No }

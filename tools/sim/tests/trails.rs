@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, AdminReply, Error, Grant, Homes, MAX_STEPS, Result, Role, Serial, Steps, Trail};
+use gridvault_api::{
+    AdminCommand, AdminReply, Error, Grant, Homes, MAX_STEPS, Result, Role, Sealer, Serial, Steps, Trail,
+};
 use gridvault_block::{Address, Domain};
 use gridvault_client::PutOptions;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
@@ -21,7 +23,13 @@ fn order(grid: &SimGrid, by: &Grant, command: AdminCommand) -> Result<AdminReply
 }
 
 fn has_sealed(grid: &SimGrid, by: &Grant) -> Result<bool> {
-    order(grid, by, AdminCommand::HasSealed).map(|reply| reply == AdminReply::HasSealed(true))
+    sealer_before(grid, by, "plain").map(|sealer| sealer == Some(Sealer::ThisToken))
+}
+
+fn sealer_before(grid: &SimGrid, by: &Grant, key: &str) -> Result<Option<Sealer>> {
+    let command = AdminCommand::BeginPlain { key: key.parse().unwrap(), is_meant: false };
+    let AdminReply::HasSealed(sealer) = order(grid, by, command)? else { panic!() };
+    Ok(sealer)
 }
 
 fn series(name: &str) -> Trail {
@@ -75,7 +83,10 @@ fn without_two_homes_there_is_no_answer_and_no_first_sealed_version() {
     let first = grid.begin_sealed_back_up(&by, "unmarked");
     put(&grid, &token(101), true, "db/2027-01-03");
     grid.assert_reached("a step that is owed");
-    cut_off(&grid, &[&Homes::of_token(Serial(101)).0[..], &Homes::of_marked_token(Serial(101)).0[..2]].concat());
+    cut_off(
+        &grid,
+        &[&Homes::of_token(Serial(101)).0[..], &Homes::of_marked_token(Serial(101), Domain::SHARED).0[..2]].concat(),
+    );
     put(&grid, &token(101), true, "again");
     grid.wait(Duration::from_secs(10));
     assert_eq!((grid.restore_all(), grid.status().settled), (Ok(3), false));
@@ -143,4 +154,23 @@ fn trails_and_marks_survive_checkpoints_splits_failovers_and_a_blackout() {
         assert_eq!(found, Ok(vec![(format!("host-{host}/2027-01-03"), true)]));
     }
     assert_eq!(has_sealed(&grid, &token(108)), Ok(false));
+}
+
+#[test]
+fn a_new_token_learns_of_a_sealer_over_its_key_whichever_home_is_lacking_and_an_old_one_goes_on() {
+    let (grid, old) = (SimGrid::new(7, Shape::default()), token(100));
+    assert_eq!(sealer_before(&grid, &old, "web/night-1"), Ok(None));
+    put(&grid, &Grant { prefix: "web/".into(), ..token(101) }, true, "web/night-2");
+    grid.blackout();
+    grid.settle();
+    assert_eq!(sealer_before(&grid, &old, "web/night-3"), Ok(None));
+    assert_eq!(sealer_before(&grid, &token(102), "mail/night-3"), Ok(None));
+    let homes = Homes::of_prefix(Domain::SHARED, "web/").0;
+    for home in homes {
+        cut_off(&grid, &[home]);
+        assert_eq!(sealer_before(&grid, &token(103), "web/night-3"), Ok(Some(Sealer::OtherToken)));
+        grid.let_go();
+    }
+    cut_off(&grid, &homes);
+    assert!(matches!(sealer_before(&grid, &token(103), "web/night-3"), Err(Error::Unavailable(_))));
 }

@@ -3,6 +3,7 @@
 //! A doubt only ever adds to what is kept. The series is judged as it stands, and again as it would be if the doubt were
 //! justified, and a version goes only if it goes every time.
 
+mod compared;
 mod inquiry;
 mod kept;
 mod order;
@@ -78,6 +79,8 @@ pub enum Reason {
     Unexamined,
     /// Only copies of another domain have taken its place.
     OtherSource,
+    /// It has mounts, and only backups that may lack them have taken its place.
+    OtherMounts,
     Locked,
     /// Without this delete marker, its key would show a version that the marker hides.
     HidesAVersion,
@@ -97,6 +100,7 @@ impl Reason {
             Self::Unproved => "newer ones are unproved",
             Self::Unexamined => "newer ones may be empty",
             Self::OtherSource => "newer ones of another source",
+            Self::OtherMounts => "newer ones may lack a mount",
             Self::Locked => "locked",
             Self::Revoked => "newer ones by a revoked token",
             Self::LeftToS3 => "left to S3",
@@ -220,6 +224,7 @@ impl Judge {
         for of_one_source in by_source(&all) {
             self.hear_with_probation(&of_one_source, &is_unfit, Some(Reason::OtherSource), &mut verdict);
         }
+        self.keep_uncompared(&all, &is_unfit, &mut verdict);
         // What stays because of versions that are not believed names the reason of the next of those.
         let mut next = Reason::Probation;
         for (root, reasons) in series.iter().zip(&mut verdict).rev() {

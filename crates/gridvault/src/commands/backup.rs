@@ -75,7 +75,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         allow_changing: args.allow_changing,
         frozen_snapshot: args.frozen_snapshot,
         token: config.grant().map(|grant| grant.serial),
-        refuse_forgotten_secret: args.version.may_lack_its_secret(grid, &client, &args.key),
+        refuse_forgotten_secret: args.version.may_lack_its_secret(grid, &client, &args.key).await?,
     };
 
     let started = Instant::now();

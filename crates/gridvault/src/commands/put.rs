@@ -156,14 +156,18 @@ impl VersionArgs {
         self.base_version.filter(|_| self.base.as_ref().is_none_or(|base| base == key))
     }
 
-    /// Whether this backup is plain, and nobody has said that it is meant to be.
-    pub fn may_lack_its_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> bool {
-        self.healed(key).is_none() && client.secret().is_none() && !grid.secret.unsealed
+    /// Whether this backup is plain, and nobody has said that it is meant to be. If they have, the grid is told.
+    pub async fn may_lack_its_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> anyhow::Result<bool> {
+        let is_plain = self.healed(key).is_none() && client.secret().is_none();
+        if is_plain && grid.secret.unsealed {
+            client.mean_plain_text(key).await.with_context(|| format!("cannot store {}", shown(key)))?;
+        }
+        Ok(is_plain && !grid.secret.unsealed)
     }
 
     /// Call it before anything is sent.
     async fn check_secret(&self, grid: &GridArgs, client: &Client, key: &Key) -> anyhow::Result<()> {
-        if self.may_lack_its_secret(grid, client, key) {
+        if self.may_lack_its_secret(grid, client, key).await? {
             let allowed = client.refuse_forgotten_secret(key, self.series.as_ref()).await;
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }

@@ -34,6 +34,7 @@ mod monitoring;
 mod mounts;
 mod new_disks;
 mod nights;
+mod numbered_keys;
 mod odd_files;
 mod old_releases;
 mod packaging;

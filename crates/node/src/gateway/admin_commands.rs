@@ -71,7 +71,9 @@ impl AdminCommands<'_> {
             AdminCommand::ListUsage => Ok(AdminReply::Usage(self.usage_of(self.grant.readable()).await)),
             AdminCommand::ReportJob(report) => return self.report_job(report).await,
             AdminCommand::ReadTrail(trail) => return self.trails().read(&trail).await.map(AdminReply::Steps),
-            AdminCommand::HasSealed => return self.trails().has_sealed().await.map(AdminReply::HasSealed),
+            AdminCommand::BeginPlain { key, is_meant } => {
+                return self.trails().begin_plain(&key, is_meant).await.map(AdminReply::HasSealed);
+            }
             AdminCommand::ListJobs => self.last_night().await.map(AdminReply::Jobs),
             AdminCommand::Expect { name, serial, every, was_set_ms } => {
                 self.expect(name, serial, every, was_set_ms).await

@@ -57,16 +57,30 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
         return;
     }
     let Stems { timeless, numberless, unfinished } = Stems::of(root.domain, &root.key);
-    let add = async |stem| {
-        let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
-        drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
-    };
+    let add = async |stem| drop(timeout(ADD_TIMEOUT, add_hint(router, by, stem, &root.key, root.time_ms)).await);
+    let is_due = |stem: &Address| is_found_only_by_hints(root) || is_large && limiter.allows(*stem);
     let stems = if root.is_unfinished() {
         Vec::from_iter(unfinished)
     } else {
-        timeless.into_iter().chain(numberless.into_iter().filter(|stem| is_large && limiter.allows(*stem))).collect()
+        timeless.into_iter().chain(numberless.into_iter().filter(is_due)).collect()
     };
     join_all(stems.into_iter().map(add)).await;
+}
+
+/// Whether its successor must learn of its mounts, though its writer was too old to put it into the trail of its path.
+pub(crate) fn is_found_only_by_hints(root: &Root) -> bool {
+    root.facts.may_have_mounts() && root.facts.place.is_none() && !root.facts.is_unproved && !root.is_copy()
+}
+
+async fn add_hint(router: &Router, by: &Arc<Grant>, stem: Address, key: &Key, time_ms: u64) -> Result<()> {
+    let request = |leader| AddHint { leader, by: by.clone(), stem, key: key.clone(), time_ms };
+    router.retries().run(|| router.ask_leader_of(stem, request)).await
+}
+
+impl super::Gateway {
+    pub(crate) async fn add_hint(&self, stem: Address, key: &Key, time_ms: u64) -> Result<()> {
+        add_hint(&self.router, &self.grant, stem, key, time_ms).await
+    }
 }
 
 /// Fails only if the key's own supernode does not answer, which would fail the backup anyway.

@@ -230,11 +230,10 @@ impl AdminApi for Guard {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        if matches!(
-            command,
-            AdminCommand::ListDomains | AdminCommand::ListJobs | AdminCommand::ReadTrail(_) | AdminCommand::HasSealed
-        ) {
+        if matches!(command, AdminCommand::ListDomains | AdminCommand::ListJobs | AdminCommand::ReadTrail(_)) {
             self.reader()?;
+        } else if let AdminCommand::BeginPlain { key, .. } = &command {
+            self.grant()?.may_retain(key)?;
         } else if let AdminCommand::ReportJob(report) = &command {
             self.grant()?.may_retain(&report.key)?;
             report.series.iter().try_for_each(|series| self.grant()?.may_retain(series.as_key()))?;

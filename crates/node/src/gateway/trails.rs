@@ -4,12 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use gridvault_api::{Grant, Homes, Key, Result, Retention, Serial, Series, Step, Steps, Trail};
+use gridvault_api::{Grant, Homes, Key, Result, Retention, Sealer, Serial, Series, Step, Steps, Trail};
 use gridvault_block::Address;
 use gridvault_protocol::{map::Leader, state::Owed};
 use gridvault_wire::{
     Request,
-    trails::{AddStep, HasSealed, MarkSealer, NewStep, OweStep, ReadTrail},
+    trails::{AddStep, HasSealed, MarkSealer, Marks, NewStep, OweStep, ReadTrail},
 };
 use tokio::time::{sleep, timeout};
 
@@ -34,19 +34,43 @@ impl Trails<'_> {
         Ok(answers.into_iter().flat_map(|steps| steps.0).collect())
     }
 
-    pub async fn has_sealed(&self) -> Result<bool> {
+    /// See [`gridvault_api::AdminCommand::BeginPlain`].
+    pub async fn begin_plain(&self, key: &Key, is_meant: bool) -> Result<Option<Sealer>> {
+        if !is_meant {
+            let own = self.marks(Homes::of_token(self.by.serial)).await?;
+            if own.at_home || own.beside {
+                return Ok(own.at_home.then_some(Sealer::ThisToken));
+            }
+            let prefixes = Homes::of_prefixes_over(self.by.domain, key).into_iter().map(|homes| self.marks(homes));
+            if try_join_all(prefixes).await?.iter().any(|marks| marks.at_home) {
+                return Ok(Some(Sealer::OtherToken));
+            }
+        }
+        // Without this mark the token is only asked again.
+        _ = timeout(ADD_TIMEOUT, self.set(Homes::of_plain_token(self.by.serial))).await;
+        Ok(None)
+    }
+
+    async fn marks(&self, homes: Homes) -> Result<Marks> {
         let request = |leader, home| HasSealed { leader, home };
-        Ok(self
-            .ask_quorum(Homes::of_token(self.by.serial), HEDGE_AFTER, request, |is_marked| *is_marked)
-            .await?
-            .contains(&true))
+        let answers = self.ask_quorum(homes, HEDGE_AFTER, request, |marks| marks.at_home).await?;
+        Ok(Marks { at_home: answers.iter().any(|it| it.at_home), beside: answers.iter().any(|it| it.beside) })
+    }
+
+    pub async fn set(&self, homes: Homes) -> Result<()> {
+        self.ask_quorum(homes, Duration::ZERO, |leader, home| MarkSealer { leader, home }, |_| false).await.map(drop)
     }
 
     /// Notes a new version of `key`. Its root must not be sent unless this has succeeded.
     pub async fn note(&self, (key, Retention { facts, series, .. }): &(Key, Retention)) -> Result<()> {
         let marking = async {
-            let is_sealer = facts.seal.is_some() && facts.origin.is_none();
-            if is_sealer { self.mark(self.by.serial).await } else { Ok(()) }
+            match (&facts.seal, &facts.origin) {
+                (None, _) => {}
+                (Some(_), None) => self.mark(self.by.serial).await?,
+                // The copying token seals nothing. If this mark fails, the next copy sets it.
+                _ => _ = timeout(ADD_TIMEOUT, self.set(Homes::of_prefix(self.by.domain, &self.by.prefix))).await,
+            }
+            Ok(())
         };
         let stepping = async {
             let Some(step) = Step::of(key, facts) else { return Ok(()) };
@@ -73,14 +97,14 @@ impl Trails<'_> {
         futures::try_join!(marking, stepping).map(drop)
     }
 
-    /// Once a token is marked, any one home's word for that is enough. So only its first sealed backup needs quorums.
+    /// Marks a token that seals, and the caller's prefix. Once that is done, any one home's word for it is enough. So only the
+    /// token's first sealed backup needs quorums.
     pub async fn mark(&self, token: Serial) -> Result<()> {
-        let (ask, mark) = (|leader, home| HasSealed { leader, home }, |leader, home| MarkSealer { leader, home });
-        let marked = self.ask_quorum(Homes::of_marked_token(token), HEDGE_AFTER, ask, |is_marked| *is_marked).await;
-        if !marked.is_ok_and(|answers| answers.contains(&true)) {
-            self.ask_quorum(Homes::of_token(token), Duration::ZERO, mark, |_| false).await?;
-            _ = timeout(ADD_TIMEOUT, self.ask_quorum(Homes::of_marked_token(token), Duration::ZERO, mark, |_| false))
-                .await;
+        let done = Homes::of_marked_token(token, self.by.domain);
+        if !self.marks(done).await.is_ok_and(|marks| marks.at_home) {
+            let prefix = Homes::of_prefix(self.by.domain, &self.by.prefix);
+            futures::try_join!(self.set(Homes::of_token(token)), self.set(prefix))?;
+            _ = timeout(ADD_TIMEOUT, self.set(done)).await;
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ pub struct Findings {
     pub doubt: Option<Doubt>,
     /// The version is stored with a hash of each name. See [`Facts::missing_mounts`].
     pub missing_mounts: Vec<Vec<u8>>,
+    /// A name for the mounts that it has within. See [`Facts::mounts`].
+    pub mounts: Option<Vec<u8>>,
 }
 
 impl Findings {
@@ -38,11 +40,20 @@ impl Findings {
         self.mount_above = self.mount_above.max(more.mount_above);
         self.doubt = self.doubt.max(more.doubt);
         self.missing_mounts.extend(more.missing_mounts);
+        self.mounts = self.mounts.take().or(more.mounts);
     }
 
     pub(crate) fn into_facts(self, kind: Kind, sealer: &Sealer) -> Facts {
-        let Self { has_omissions, has_no_files, has_no_mounts, has_no_dead_bytes, mount_above, doubt, missing_mounts } =
-            self;
+        let Self {
+            has_omissions,
+            has_no_files,
+            has_no_mounts,
+            has_no_dead_bytes,
+            mount_above,
+            doubt,
+            missing_mounts,
+            mounts,
+        } = self;
         let are_too_many = missing_mounts.len() > Facts::MAX_MISSING_MOUNTS;
         let names = if are_too_many { vec![missing_mounts.concat()] } else { missing_mounts };
         let hash = |name: &Vec<u8>| sealer.name(name).0.last_chunk().copied();
@@ -54,6 +65,7 @@ impl Findings {
             mount_above,
             doubt,
             missing_mounts: names.iter().filter_map(hash).map(u64::from_le_bytes).collect(),
+            mounts: mounts.and_then(|within| hash(&[within, vec![mount_above]].concat())).map(u64::from_le_bytes),
             ..Facts::of(kind)
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Error, Steps};
+use gridvault_api::{Error, Homes, Steps};
 use gridvault_block::Address;
 use gridvault_protocol::{
     manifest::Record,
@@ -10,7 +10,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    trails::{AddStep, HasSealed, MarkSealer, NewStep, OweStep, ReadTrail},
+    trails::{AddStep, HasSealed, MarkSealer, Marks, NewStep, OweStep, ReadTrail},
 };
 
 use crate::leader::Leader;
@@ -21,10 +21,13 @@ impl Leader {
         Ok(self.confirmed_state_at(home).await?.trails.read(&by, home))
     }
 
-    pub async fn has_sealed(&self, HasSealed { home, .. }: HasSealed) -> Result<bool, Fault> {
+    pub async fn has_sealed(&self, HasSealed { home, .. }: HasSealed) -> Result<Marks, Fault> {
         // A mark is never taken back, so only its absence needs a confirmed term.
-        Ok(self.chain.state().await?.trails.has_sealed(&home)
-            || self.confirmed_state_at(home).await?.trails.has_sealed(&home))
+        let mut state = self.chain.state().await?;
+        if !state.trails.has_sealed(&home) {
+            state = self.confirmed_state_at(home).await?;
+        }
+        Ok(Marks { at_home: state.trails.has_sealed(&home), beside: state.trails.has_sealed(&Homes::beside(home)) })
     }
 
     pub async fn mark_sealer(&self, MarkSealer { home, .. }: MarkSealer) -> Result<(), Fault> {
