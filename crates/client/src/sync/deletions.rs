@@ -113,8 +113,12 @@ impl Run<'_> {
     pub async fn follow_deletions(&self, doomed: &Doomed, listed: &Listed) -> Result<()> {
         let (shown, mut staying) = (newest_of_each_key(&listed.source), BTreeMap::<_, Vec<_>>::new());
         listed.target.iter().for_each(|root| staying.entry(&root.key).or_default().push(root));
+        // R25: a series is judged also without the copies that await their source, and without their originals.
+        let awaiting = BTreeSet::from_iter(listed.target.iter().filter(|it| it.facts.awaits_source).map(|it| it.id));
         let losses = self.with_views(&doomed.settings, |views| {
-            let survivors = views.map(|view| (view, survivors(listed, view, &self.from)));
+            let none = BTreeSet::new();
+            let without = |left_out| views.map(|view| (view, survivors(listed, left_out, view, &self.from)));
+            let survivors = Vec::from_iter([&none, &awaiting].into_iter().flat_map(without));
             let successors_of = |copy: &Root| -> Result<Vec<&Root>, Spared> {
                 let needed = survivors.iter().filter_map(|(view, all)| all.get(&view(copy)));
                 let found = needed.map(|survivors| survivors.successor_of(copy)).collect::<Option<Vec<_>>>();
@@ -221,15 +225,21 @@ fn grade(root: &Root) -> Grade {
     Grade::of(root, true).with_proof_of(root)
 }
 
-fn survivors<'a>(listed: &'a Listed, view: View, from: &GridInfo) -> BTreeMap<Series, Survivors<'a>> {
+fn survivors<'a>(
+    listed: &'a Listed,
+    left_out: &BTreeSet<VersionId>,
+    view: View,
+    from: &GridInfo,
+) -> BTreeMap<Series, Survivors<'a>> {
+    let among = |roots: &'a [Root]| roots.iter().filter(|root| !left_out.contains(&root.id));
     let (mut all, mut at_source) = (BTreeMap::<_, Survivors>::new(), BTreeSet::new());
-    for root in listed.source.iter().filter(|root| !root.is_marker_of_a_rule()) {
+    for root in among(&listed.source).filter(|root| !root.is_marker_of_a_rule()) {
         all.entry(view(root)).or_default().at_source.insert(grade(root));
         at_source.insert(root.id);
     }
     let merit = |root: &&Root| (at_source.contains(&root.id), root.time_ms, root.order());
     // The copies of another domain stand for none of this one's.
-    for root in listed.target.iter().filter(|root| !root.is_copy() || from.has_salt(root.salt)) {
+    for root in among(&listed.target).filter(|root| !root.is_copy() || from.has_salt(root.salt)) {
         if let Some(survivors) = all.get_mut(&view(root)) {
             let best = survivors.at_target.entry(grade(root)).or_insert(root);
             *best = std::cmp::max_by_key(*best, root, merit);

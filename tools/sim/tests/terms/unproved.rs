@@ -126,6 +126,22 @@ fn r25_a_mirror_gives_up_no_copy_for_a_revoked_tokens_while_the_source_has_a_goo
 }
 
 #[test]
+fn r25_a_mirror_gives_up_no_copy_for_one_that_awaits_its_source_while_the_source_has_a_good_one() {
+    sites().run(async |first, second| {
+        join(first.add_version("db"), first.add_version("db")).await;
+        append(first, "db").await;
+        sync(first, second).await;
+        join(first.delete(&first.versions().await[0]), second.delete(&second.versions().await[1])).await;
+        let mirroring = SyncOptions { deletions: true, ..SyncOptions::default() };
+        let reports = first.sync_to(second, &mirroring).await.unwrap();
+        assert!(matches!(reports[..], [Synced::Last(_)]), "{reports:?}");
+        first.delete(&first.versions().await[0]).await;
+        first.sync_to(second, &mirroring).await.unwrap();
+        assert_eq!(numbers(&second.versions().await), [3]);
+    });
+}
+
+#[test]
 fn r25_a_sync_back_leaves_no_version_out_for_one_that_returns_over_its_tombstone() {
     sites().run(async |first, second| {
         let (good, junk) = (first.add_version("db").await, first.add_version("db").await);
