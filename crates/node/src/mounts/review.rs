@@ -12,6 +12,7 @@ impl Node {
     /// once every block has 12 fragments (R11). Stops the disk if a new mount could read more of those.
     pub(super) async fn review_kept_files(&self, disk: &Peer) {
         let store = &disk.store;
+        store.look_for_set_aside_files().await;
         let (has_segments, files) = (store.has_unread_segments(), store.rejoined_files());
         if !has_segments && files.is_empty() {
             return;

@@ -90,6 +90,23 @@ impl Store {
         kinds.iter().filter(|(_, is_kept)| *is_kept).map(|(path, _)| format!("{}/{path}", self.disk.label())).collect()
     }
 
+    /// Notices that an operator has deleted what was set aside.
+    pub async fn look_for_set_aside_files(&self) {
+        let look = |volume: &Volume| {
+            // A disk may have millions of files, so all are listed only once the folder seems empty.
+            if volume.files.names_in(SET_ASIDE.trim_end_matches('/'))?.is_empty() {
+                let _no_more_are_added = volume.setting_aside.lock();
+                let has_any = volume.files.list()?.iter().any(|(path, _)| path.starts_with(SET_ASIDE));
+                volume.has_set_aside.store(has_any, Relaxed);
+            }
+            Ok(())
+        };
+        if self.volume.has_set_aside.load(Relaxed) {
+            // After a failure, the files count as still there.
+            drop(self.run(look).await);
+        }
+    }
+
     pub fn rejoined_files(&self) -> BTreeSet<String> {
         self.volume.rejoined.lock().clone()
     }
@@ -104,7 +121,7 @@ impl Store {
 impl Volume {
     /// Returns the folder. Its identity comes last, so a folder without one is unfinished, and is begun again.
     fn set_aside(&self, prefixes: &[Prefix]) -> io::Result<String> {
-        let mut folder = String::new();
+        let (mut folder, _alone) = (String::new(), self.setting_aside.lock());
         self.has_set_aside.store(true, Relaxed);
         self.change(|files| {
             let paths: Vec<_> = files.list()?.into_iter().map(|(path, _)| path).collect();

@@ -66,8 +66,9 @@ pub struct Volume {
     pub(super) changing_ballast: Mutex<()>,
     /// The paths of the files in [`REJOINED`].
     pub(super) rejoined: Mutex<BTreeSet<String>>,
-    /// Whether it has had files set aside at any time in this mount. An operator may have deleted them since.
+    /// Whether it had files set aside when it last looked. An operator may have deleted them since.
     pub(super) has_set_aside: AtomicBool,
+    pub(super) setting_aside: Mutex<()>,
     /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
@@ -137,6 +138,7 @@ impl Volume {
             changing_ballast,
             rejoined: Mutex::new(rejoined.into_iter().map(|(path, _)| path).collect()),
             has_set_aside,
+            setting_aside: Mutex::default(),
             reserved_bytes,
             work_bytes,
             read_counts: Mutex::default(),

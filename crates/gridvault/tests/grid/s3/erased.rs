@@ -1,7 +1,7 @@
 //! An erasure leaves nothing of a deleted object, or says where it may have.
 
 use super::Shell;
-use crate::harness::Grid;
+use crate::harness::{Grid, wait_until};
 
 #[test]
 fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left() {
@@ -29,6 +29,10 @@ fn an_erasure_removes_metadata_and_tags_and_names_the_folders_that_it_has_left()
     grid.settle();
     let said = grid.run("gc --erase").exits(1).stderr;
     assert!(said.contains("disk-2 on node-03") && said.contains("disk-1/set-aside/ on node-03"), "{said}");
+
+    grid.shell("rm -r grid/data/node-03/disk-1/set-aside").succeeds();
+    wait_until("the node has noticed", || !grid.run("status --json").text().contains("set-aside"));
+    assert!(!grid.run("gc --erase").exits(1).stderr.contains("set-aside"));
 }
 
 /// A client has died in its first try to upload the object.
