@@ -305,6 +305,14 @@ pub struct Usage {
     pub disk_reads: u64,
     pub disk_syncs: u64,
     pub disk_written_bytes: u64,
+    /// Those that the node has committed as a leader.
+    #[serde(default)]
+    pub batches: u64,
+    /// The requests that the node has sent to nodes, itself included.
+    #[serde(default)]
+    pub node_calls: u64,
+    #[serde(default)]
+    pub context_switches: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -299,6 +299,9 @@ impl Node {
                 disk_reads: self.counters.reads.load(Relaxed),
                 disk_syncs: self.counters.syncs.load(Relaxed),
                 disk_written_bytes: self.counters.written_bytes.load(Relaxed),
+                batches: self.meter.batches.load(Relaxed),
+                node_calls: self.rpc.calls.load(Relaxed),
+                context_switches: process.context_switches,
             },
         }
     }

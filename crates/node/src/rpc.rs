@@ -6,7 +6,10 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -33,6 +36,7 @@ pub struct Rpc {
     map: Arc<LocalMap>,
     coordinators: Arc<CoordinatorLink>,
     pub shunned: Shunned,
+    pub calls: AtomicU64,
     started: Instant,
     links: Mutex<BTreeMap<NodeId, (Link, Weak<Watch>)>>,
     suspects: Mutex<BTreeMap<NodeId, Arc<Watch>>>,
@@ -43,8 +47,8 @@ pub struct Watch;
 
 impl Rpc {
     pub fn new(Platform { host, network }: Platform, map: Arc<LocalMap>, coordinators: Arc<CoordinatorLink>) -> Self {
-        let (shunned, links, suspects) = Default::default();
-        Self { network, host, map, coordinators, shunned, started: Instant::now(), links, suspects }
+        let (shunned, calls, links, suspects) = Default::default();
+        Self { network, host, map, coordinators, shunned, calls, started: Instant::now(), links, suspects }
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
@@ -126,6 +130,8 @@ impl Rpc {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, Fault> {
+        self.calls.fetch_add(1, Relaxed);
+        tracing::trace!(request = std::any::type_name::<R>(), endpoint, "calling a node");
         let reply = gridvault_wire::ask(&*self.network, endpoint, request, timeout).await;
         if !matches!(reply, Err(Fault::Unreachable(_))) {
             self.with_link(node, |link| link.note_answer(self.started.elapsed()));

@@ -88,6 +88,7 @@ impl Host for OsHost {
         ProcessUsage {
             cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
             peak_memory_bytes: may_be_inherited.then(peak_memory_bytes).flatten().unwrap_or(peak_bytes),
+            context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
         }
     }
 }

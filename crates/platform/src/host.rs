@@ -35,6 +35,7 @@ pub trait Host: Send + Sync + 'static {
 pub struct ProcessUsage {
     pub cpu_ms: u64,
     pub peak_memory_bytes: u64,
+    pub context_switches: u64,
 }
 
 impl dyn Host {

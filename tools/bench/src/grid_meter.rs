@@ -14,6 +14,9 @@ pub(crate) struct GridUse {
     pub disk_reads: u64,
     pub disk_syncs: u64,
     pub disk_written_bytes: u64,
+    pub batches: u64,
+    pub node_calls: u64,
+    pub context_switches: u64,
     /// The growth of `compressed_bytes`.
     pub new_compressed_bytes: u64,
     pub terms_ended: u64,
@@ -34,6 +37,9 @@ impl GridUse {
             disk_reads: self.disk_reads + later.disk_reads,
             disk_syncs: self.disk_syncs + later.disk_syncs,
             disk_written_bytes: self.disk_written_bytes + later.disk_written_bytes,
+            batches: self.batches + later.batches,
+            node_calls: self.node_calls + later.node_calls,
+            context_switches: self.context_switches + later.context_switches,
             new_compressed_bytes: self.new_compressed_bytes + later.new_compressed_bytes,
             terms_ended: self.terms_ended + later.terms_ended,
             unavailable: self.unavailable + later.unavailable,
@@ -79,6 +85,9 @@ impl GridMeter {
             used.disk_reads += now.disk_reads - before.disk_reads;
             used.disk_syncs += now.disk_syncs - before.disk_syncs;
             used.disk_written_bytes += now.disk_written_bytes - before.disk_written_bytes;
+            used.batches += now.batches - before.batches;
+            used.node_calls += now.node_calls - before.node_calls;
+            used.context_switches += now.context_switches - before.context_switches;
             memory_bytes += now.peak_memory_bytes;
             nodes_up += 1;
         }
@@ -109,6 +118,9 @@ fn has_restarted(before: Usage, now: Usage) -> bool {
         || now.disk_reads < before.disk_reads
         || now.disk_syncs < before.disk_syncs
         || now.disk_written_bytes < before.disk_written_bytes
+        || now.batches < before.batches
+        || now.node_calls < before.node_calls
+        || now.context_switches < before.context_switches
 }
 
 #[cfg(test)]

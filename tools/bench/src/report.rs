@@ -80,6 +80,10 @@ pub struct Grid {
     pub disk_syncs: u64,
     pub disk_reads: u64,
     pub disk_reads_per_mib: Option<f64>,
+    pub batches: u64,
+    /// The requests that nodes have sent to nodes.
+    pub node_calls: u64,
+    pub context_switches: u64,
     /// By failovers and moves. A split does not count.
     pub terms_ended: u64,
     /// How many readings of the status said `unavailable`.
@@ -135,6 +139,9 @@ impl Phase {
                 disk_syncs: grid.disk_syncs,
                 disk_reads: grid.disk_reads,
                 disk_reads_per_mib: per(grid.disk_reads as f64, MIB),
+                batches: grid.batches,
+                node_calls: grid.node_calls,
+                context_switches: grid.context_switches,
                 terms_ended: grid.terms_ended,
                 unavailable: grid.unavailable,
                 nodes_up: grid.nodes_up,
@@ -184,6 +191,8 @@ impl fmt::Display for Phase {
         write!(f, "  grid     {} CPU s/GB, peak {}", ratio(grid.cpu_seconds_per_gb), mb(grid.peak_memory_bytes))?;
         write!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_compressed_bytes))?;
         writeln!(f, "; {} terms ended", grid.terms_ended)?;
+        write!(f, "  work     {} batches, {} calls between nodes", grid.batches, grid.node_calls)?;
+        writeln!(f, ", {} context switches", grid.context_switches)?;
         write!(f, "  disks    {} written, {} syncs", mb(grid.disk_written_bytes), grid.disk_syncs)?;
         write!(f, ", {} reads/MiB", ratio(grid.disk_reads_per_mib))?;
         writeln!(f, "; holding {} compressed in {}", mb(grid.compressed_bytes), mb(grid.stored_bytes))

@@ -25,7 +25,8 @@ fn every_workload_runs_and_reports_its_phases() {
         assert_eq!(names(&report).join(" "), phases);
         let figures = "/bytes_per_second /seconds_per_gb/p99 /latency_seconds/median /clients/cpu_seconds_per_gb \
             /clients/peak_memory_bytes /clients/sent_bytes /grid/cpu_seconds_per_gb /grid/peak_memory_bytes \
-            /grid/new_packed_bytes /grid/disk_written_bytes /grid/stored_bytes /calls_per_gb";
+            /grid/new_packed_bytes /grid/disk_written_bytes /grid/stored_bytes /calls_per_gb \
+            /grid/batches /grid/node_calls /grid/context_switches";
         for figure in figures.split_whitespace() {
             assert!(report["phases"][0].pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} of {report}");
         }

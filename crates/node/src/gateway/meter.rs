@@ -1,12 +1,18 @@
 //! Metrics: the count, size and latency of the calls that a gateway serves. A call carries many blocks, so taking one
 //! lock for each call costs little.
 
+use std::sync::atomic::AtomicU64;
+
 use gridvault_protocol::served::{Calls, Served};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 #[derive(Default)]
-pub struct Meter(Mutex<Served>);
+pub struct Meter {
+    served: Mutex<Served>,
+    /// Those that the node's leaders have committed.
+    pub batches: AtomicU64,
+}
 
 /// A call in progress. It counts as failed if it is dropped without [`Self::succeeded`].
 pub struct Timing<'a> {
@@ -22,11 +28,11 @@ impl Meter {
     }
 
     pub fn note_leader_call(&self) {
-        self.0.lock().leader_calls += 1;
+        self.served.lock().leader_calls += 1;
     }
 
     pub fn served(&self) -> Served {
-        *self.0.lock()
+        *self.served.lock()
     }
 }
 
@@ -39,7 +45,7 @@ impl Timing<'_> {
 
 impl Drop for Timing<'_> {
     fn drop(&mut self) {
-        let mut served = self.meter.0.lock();
+        let mut served = self.meter.served.lock();
         let calls = (self.kind)(&mut served);
         match self.bytes {
             Some(bytes) => calls.note_success(bytes, self.began.elapsed()),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Error, RootRequest};
-use gridvault_block::{Address, Domain, Epoch};
+use gridvault_block::{Address, Domain, Epoch, Subtree};
 use gridvault_protocol::{
     SLOTS,
     erasure::Encoded,
@@ -207,6 +207,30 @@ impl<'a> BatchBuilder<'a> {
         });
         Batch { records: self.records, fragments }
     }
+}
+
+/// How many records of each kind a batch has, and their fragments' bytes before coding. It is for the log.
+pub fn contents(records: &[Record]) -> BTreeMap<&'static str, u64> {
+    let mut counts = BTreeMap::new();
+    for record in records {
+        let kind = match record {
+            Record::Block { shape, location, .. } => {
+                *counts.entry("bytes").or_default() += u64::from(location.payload.compressed_bytes);
+                match shape.subtree.height {
+                    _ if shape.subtree == Subtree::LIST => "lists",
+                    height if !height.is_leaf() => "pointers",
+                    height if height.has_deltas() => "deltas",
+                    _ => "leaves",
+                }
+            }
+            Record::Touch { .. } => "touches",
+            Record::Root(_) => "roots",
+            Record::Hint { .. } => "hints",
+            _ => "others",
+        };
+        *counts.entry(kind).or_default() += 1;
+    }
+    counts
 }
 
 #[cfg(test)]

@@ -6,7 +6,12 @@
 //! Only one batch is in flight, and whatever arrives meanwhile goes into the next. So every batch is built on
 //! acknowledged state, the peers' logs differ by one batch at most, and a failover leaves at most one batch in doubt.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use gridvault_api::{Error, Grant, Pace, RootRequest, Serial};
 use gridvault_block::Address;
@@ -24,13 +29,13 @@ use gridvault_wire::Fault;
 use tokio::sync::{oneshot, watch};
 
 use super::{
-    batch::{Added, Batch, BatchBuilder, Item},
+    batch::{Added, Batch, BatchBuilder, Item, contents},
     chain::Chain,
     queue::{Proposal, Queue, Receiver, Shares},
     reach::Reach,
     tickets::Tickets,
 };
-use crate::{Node, local_map::LocalMap, tasks::Tasks, wait::within};
+use crate::{Node, gateway::Meter, local_map::LocalMap, tasks::Tasks, wait::within};
 
 /// Applying more records than this takes milliseconds, so it is done on a compute thread.
 const MAX_QUICK_RECORDS: usize = 512;
@@ -72,6 +77,7 @@ pub struct Sequencer {
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
     limits: Limits,
+    meter: Arc<Meter>,
     tasks: Tasks,
     chain: Arc<Chain>,
     reach: Arc<Reach>,
@@ -89,6 +95,7 @@ impl Sequencer {
             host: node.host.clone(),
             map: node.map.clone(),
             limits: node.config.limits,
+            meter: node.meter.clone(),
             tasks,
             chain,
             reach,
@@ -302,6 +309,8 @@ impl Sequencer {
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records };
         self.chain.append(&manifest, fragments, pace).await?;
+        self.meter.batches.fetch_add(1, Relaxed);
+        tracing::trace!(prefix = ?state.prefix, contents = ?contents(&manifest.records), "a batch is acknowledged");
 
         let slow = |record: &Record| {
             matches!(
