@@ -3,6 +3,9 @@
 //!
 //! A standby takes over when it has seen the key unchanged for a while, by its own monotonic clock, so no two clocks
 //! are ever compared. The lease only avoids contention. Safety rests on the compare-and-swap of the map.
+//!
+//! A slow registry does not move the lease. Its holder sends the next renewal as soon as the last has been answered, so a
+//! standby's write queues behind that and fails. A standby also waits longer by what its own calls take.
 
 use std::{
     sync::{
@@ -14,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_platform::{Registry, RegistryError, Revision};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::store::with_timeout;
 
@@ -25,9 +28,10 @@ const EXPIRES_AFTER: Duration = Duration::from_millis(1300);
 /// An active coordinator steps down after it has been unable to renew the lease for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 /// A coordinator that cannot reach most nodes, or peers that all others reach, leaves the lease unrenewed during these
-/// seconds of every ten, so that a better connected one can take over.
-const OFFERED: std::ops::Range<u64> = 1..4;
-const OFFER_EVERY: u64 = 10;
+/// beats of every ten, so that a better connected one can take over.
+const OFFERED: std::ops::Range<f64> = 1.0..4.0;
+const OFFER_EVERY: f64 = 10.0;
+const BEAT: Duration = Duration::from_secs(1);
 
 /// What the active coordinator tells the keeper of its lease.
 #[derive(Default)]
@@ -44,24 +48,29 @@ pub struct Lease {
     /// The coordinator's name, then eight bytes that tell this process from others of that name.
     signature: Bytes,
     just_started: bool,
+    /// The revision that this coordinator's last write gave the lease, unless a write has failed since.
+    signed: Option<Revision>,
+    /// How long the registry took for its latest answers.
+    round_trips: [Duration; 8],
 }
 
 impl Lease {
     pub fn new(registry: Arc<dyn Registry>, name: &str, incarnation: u64) -> Self {
-        Self { registry, signature: [name.as_bytes(), &incarnation.to_le_bytes()].concat().into(), just_started: true }
+        let signature = [name.as_bytes(), &incarnation.to_le_bytes()].concat().into();
+        Self { registry, signature, just_started: true, signed: None, round_trips: Default::default() }
     }
 
     /// Returns with the lease. `answered` is set once the registry has been read.
     pub async fn acquire(&mut self, answered: &AtomicBool, complain: impl Fn(&RegistryError)) {
         let mut seen: Option<(Revision, Instant)> = None;
         loop {
-            if let Ok(lease) = with_timeout(self.registry.get(KEY)).await.inspect_err(&complain) {
+            if let Ok(lease) = self.read().await.inspect_err(&complain) {
                 answered.store(true, Ordering::Relaxed);
                 let free = lease.as_ref().is_none_or(|(revision, holder)| {
                     let since = seen.filter(|(seen, _)| seen == revision).map_or_else(Instant::now, |(_, at)| at);
                     seen = Some((*revision, since));
                     let predecessor = self.just_started && name(holder) == name(&self.signature);
-                    predecessor || *holder == self.signature || since.elapsed() >= EXPIRES_AFTER
+                    predecessor || *holder == self.signature || since.elapsed() >= self.padded(EXPIRES_AFTER)
                 });
                 self.just_started = false;
                 if free && self.sign(lease.map(|(revision, _)| revision), &complain).await {
@@ -73,34 +82,59 @@ impl Lease {
     }
 
     /// Renews the lease, and returns when it is lost.
-    pub async fn keep(&self, tenure: &Tenure, complain: impl Fn(&RegistryError)) {
+    pub async fn keep(&mut self, tenure: &Tenure, complain: impl Fn(&RegistryError)) {
         let Tenure { blind, owes_a_command } = tenure;
         blind.store(false, Ordering::Relaxed);
-        let (mut renewed, mut sighted) = (Instant::now(), Instant::now());
+        let (mut renewed, mut began, mut blind_beats) = (Instant::now(), Instant::now(), 0.0);
         while renewed.elapsed() < GIVE_UP_AFTER {
-            sleep(RENEW_EVERY).await;
+            sleep_until(began + RENEW_EVERY).await;
+            blind_beats += std::mem::replace(&mut began, Instant::now()).elapsed().div_duration_f64(self.padded(BEAT));
             if !blind.load(Ordering::Relaxed) {
-                sighted = Instant::now();
+                blind_beats = 0.0;
                 owes_a_command.store(false, Ordering::Relaxed);
             }
-            let Ok(lease) = with_timeout(self.registry.get(KEY)).await.inspect_err(&complain) else { continue };
+            let is_put_off = blind_beats < OFFER_EVERY && owes_a_command.load(Ordering::Relaxed);
+            let offered = OFFERED.contains(&(blind_beats % OFFER_EVERY)) && !is_put_off;
+            if !offered && self.signed.is_some() && self.sign(self.signed, &complain).await {
+                renewed = Instant::now();
+                continue;
+            }
+            let Ok(lease) = self.read().await.inspect_err(&complain) else { continue };
             if lease.as_ref().is_some_and(|(_, holder)| *holder != self.signature) {
                 return;
             }
-            let blind_for = sighted.elapsed().as_secs();
-            let is_put_off = blind_for < OFFER_EVERY && owes_a_command.load(Ordering::Relaxed);
-            let offered = OFFERED.contains(&(blind_for % OFFER_EVERY)) && !is_put_off;
             if offered || self.sign(lease.map(|(revision, _)| revision), &complain).await {
                 renewed = Instant::now();
             }
         }
     }
 
-    /// Whether the lease has been written. A full etcd answers reads, so only this call's error shows what is wrong.
-    async fn sign(&self, expected: Option<Revision>, complain: impl Fn(&RegistryError)) -> bool {
-        let swapped = with_timeout(self.registry.swap(KEY, expected, self.signature.clone())).await;
-        matches!(swapped.inspect_err(complain), Ok(Some(_)))
+    /// A time, and what a slow registry adds to it. Its members may also be some writes apart in what they have applied.
+    fn padded(&self, time: Duration) -> Duration {
+        time + 2 * self.round_trips.into_iter().max().unwrap_or_default()
     }
+
+    async fn read(&mut self) -> Result<Option<(Revision, Bytes)>, RegistryError> {
+        timed(self.registry.get(KEY), &mut self.round_trips).await
+    }
+
+    /// Whether the lease has been written. A full etcd answers reads, so only this call's error shows what is wrong.
+    async fn sign(&mut self, expected: Option<Revision>, complain: impl Fn(&RegistryError)) -> bool {
+        let swapped = timed(self.registry.swap(KEY, expected, self.signature.clone()), &mut self.round_trips).await;
+        self.signed = swapped.inspect_err(complain).ok().flatten();
+        self.signed.is_some()
+    }
+}
+
+async fn timed<T>(
+    call: impl Future<Output = Result<T, RegistryError>>,
+    round_trips: &mut [Duration],
+) -> Result<T, RegistryError> {
+    let began = Instant::now();
+    let answer = with_timeout(call).await?;
+    round_trips.rotate_right(1);
+    round_trips[0] = began.elapsed();
+    Ok(answer)
 }
 
 fn name(signature: &[u8]) -> &[u8] {

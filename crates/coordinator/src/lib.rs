@@ -89,7 +89,7 @@ use crate::{
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// How long a registry error keeps the coordinator unready. Longer than one call to the registry may take.
-const FAILURE_LASTS: Duration = Duration::from_secs(4);
+const FAILURE_LASTS: Duration = store::TIMEOUT.saturating_add(Duration::from_secs(1));
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {

@@ -20,7 +20,8 @@ const JOBS_FORMAT: u8 = 1;
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.
 const _: () = assert!(MAX_MAP_BYTES <= MAX_MESSAGE_BYTES / 4 * 3);
-const TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the 7 s that etcd allows itself for a request.
+pub const TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Store {
     registry: Arc<dyn Registry>,

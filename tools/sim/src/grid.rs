@@ -331,6 +331,7 @@ impl Grid {
     pub fn calm(self: &Arc<Self>) {
         self.world.wires.calm();
         self.registry.process.resume();
+        self.registry.set_sync_time(Duration::ZERO);
         for name in self.machines() {
             self.disks(&name).iter().for_each(|disk| disk.set_fault(None));
             self.revive(&name);

@@ -8,15 +8,19 @@
 //! etcd keeps every old value until it is compacted, and refuses all writes once they fill its quota. Its own compaction
 //! goes by time, in which a large grid may write any amount. So whoever writes also compacts, by the bytes written.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use gridvault_platform::{Registry, RegistryError, Revision};
 use gridvault_tls::Connector;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout_at},
+};
 use tonic::{
     Request, Response, Status,
     metadata::MetadataValue,
@@ -26,21 +30,24 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::proto::{
     CompactionRequest, Compare, DeleteRangeRequest, PutRequest, RangeRequest, RangeResponse, RequestOp, ResponseHeader,
-    TxnRequest, compare::Target, kv_client::KvClient, request_op::Request as Operation,
+    TxnRequest, TxnResponse, compare::Target, kv_client::KvClient, request_op::Request as Operation,
 };
 
 mod proto {
     tonic::include_proto!("etcdserverpb");
 }
 
-/// The timeout for one member, after which the next is asked.
-const TIMEOUT: Duration = Duration::from_secs(1);
+/// A request that has had no reply for this long is also sent to the next member. The first copy is still awaited, since
+/// nothing tells a dead member from one whose disk is busy.
+const ASK_NEXT_AFTER: Duration = Duration::from_secs(1);
+/// What etcd allows itself for a request, with its default settings.
+const TIMEOUT: Duration = Duration::from_secs(7);
 /// By default, etcd refuses a request of over 1.5 MiB.
 const PART_BYTES: usize = 1 << 20;
 /// etcd is left between this much history and twice as much. Its usual quota is 2 GiB.
 const HISTORY_BYTES: usize = 16 << 20;
 
-/// Talks to one member of an etcd cluster at a time, and moves to the next when that one fails.
+/// Talks to one member of an etcd cluster, and moves to another if that one answers sooner.
 pub struct EtcdRegistry {
     members: Vec<Endpoint>,
     prefix: String,
@@ -58,8 +65,7 @@ struct History {
 
 #[derive(Clone)]
 struct Current {
-    /// The number of failovers so far, which selects the member.
-    turn: usize,
+    member: usize,
     channel: Channel,
 }
 
@@ -70,7 +76,7 @@ impl EtcdRegistry {
     pub fn new(members: &[String], prefix: &str, tls: Connector) -> Result<Self, RegistryError> {
         let members = members.iter().map(|member| endpoint(member)).collect::<Result<Vec<_>, _>>()?;
         let channel = channel(members.first().ok_or_else(|| RegistryError("no etcd member is given".into()))?, &tls);
-        let current = Mutex::new(Current { turn: 0, channel });
+        let current = Mutex::new(Current { member: 0, channel });
         Ok(Self { members, prefix: prefix.into(), tls, current, history: Mutex::default() })
     }
 
@@ -80,7 +86,7 @@ impl EtcdRegistry {
 
     async fn range(&self, from: String, to: String, revision: i64) -> Result<RangeResponse, RegistryError> {
         let range = RangeRequest { key: from.into(), range_end: to.into(), revision };
-        Ok(self.ask(range, |mut client, request| async move { client.range(request).await }).await?.0)
+        self.ask(range, |mut client, request| async move { client.range(request).await }, |_| true).await
     }
 
     /// Carries out the operations in one transaction, and returns its revision. `None` if `key` has another revision
@@ -96,13 +102,10 @@ impl EtcdRegistry {
             compare: vec![Compare { target: Target::Mod.into(), key, mod_revision: Some(expected) }],
             success: operations.into_iter().map(|operation| RequestOp { request: Some(operation) }).collect(),
         };
-        // A retry is safe: once one copy of a transaction has changed the key, no other finds the expected revision.
-        match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
-            (reply, _) if reply.succeeded => Ok(Some(Revision(revision_in(reply.header)? as u64))),
-            // The comparison may have failed because an earlier attempt succeeded, so the outcome is unknown.
-            (_, Some(earlier_failure)) => Err(earlier_failure),
-            (_, None) => Ok(None),
-        }
+        // Copies are safe: once one copy of a transaction has changed the key, no other finds the expected revision.
+        let reply = self.ask(txn, |mut client, request| async move { client.txn(request).await }, |it| it.succeeded);
+        let TxnResponse { succeeded, header } = reply.await?;
+        succeeded.then(|| Ok(Revision(revision_in(header)? as u64))).transpose()
     }
 
     /// Compacts in the background if enough has been written by `now`. If that fails, the next compaction makes up for it.
@@ -113,40 +116,67 @@ impl EtcdRegistry {
             *history = History { revision: Some(now), bytes: 0 };
             let mut client = KvClient::new(self.current.lock().channel.clone());
             let request = CompactionRequest { revision: revision as i64 };
-            tokio::spawn(async move { drop(tokio::time::timeout(10 * TIMEOUT, client.compact(request)).await) });
+            tokio::spawn(async move { drop(tokio::time::timeout(TIMEOUT, client.compact(request)).await) });
         }
     }
 
-    /// Asks each member at most once. Returns the first reply, with the last failure before it, if any.
+    /// Sends a request to one member after another, until one replies or all have failed.
+    ///
+    /// A reply that is not `final_alone` may be the effect of another copy of the request. So it counts only once all
+    /// copies have had such a reply.
     async fn ask<M: Clone, R, F: Future<Output = Result<Response<R>, Status>>>(
         &self,
         message: M,
         call: impl Fn(KvClient<Channel>, Request<M>) -> F,
-    ) -> Result<(R, Option<RegistryError>), RegistryError> {
-        let mut failures = Vec::new();
-        for _ in &self.members {
-            let Current { turn, channel } = self.current.lock().clone();
+        final_alone: impl Fn(&R) -> bool,
+    ) -> Result<R, RegistryError> {
+        let send = |to: Current| {
             let mut request = Request::new(message.clone());
             // With this header, a member that is partitioned from the others fails at once.
             request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
-            let client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
-            let why = match tokio::time::timeout(TIMEOUT, call(client, request)).await {
-                Ok(Ok(reply)) => return Ok((reply.into_inner(), failures.pop().map(RegistryError))),
-                Ok(Err(status)) => status.message().to_owned(),
-                Err(_) => format!("no reply within {TIMEOUT:?}"),
-            };
-            failures.push(format!("{}: {why}", address(self.member(turn).uri())));
-            let mut current = self.current.lock();
-            if current.turn == turn {
-                // Always open a new connection, as an old one may be half dead.
-                *current = Current { turn: turn + 1, channel: self::channel(self.member(turn + 1), &self.tls) };
+            let client = KvClient::new(to.channel.clone()).max_decoding_message_size(usize::MAX);
+            call(client, request).map(|reply| (to, reply))
+        };
+        let (first, began) = (self.current.lock().clone(), Instant::now());
+        let (mut last_asked, mut deadline, mut doubtful) = (first.member, began + TIMEOUT, None);
+        let (mut copies, mut failures) = (FuturesUnordered::from_iter([send(first)]), BTreeMap::new());
+        while !copies.is_empty() && Instant::now() < deadline {
+            match timeout_at(deadline.min(Instant::now() + ASK_NEXT_AFTER), copies.select_next_some()).await {
+                Ok((from, Ok(reply))) => {
+                    *self.current.lock() = from;
+                    if final_alone(reply.get_ref()) {
+                        return Ok(reply.into_inner());
+                    }
+                    // A copy that has had an effect is answered at about the same time.
+                    (doubtful, deadline) = (Some(reply.into_inner()), deadline.min(Instant::now() + began.elapsed()));
+                }
+                Ok((from, Err(status))) => _ = failures.insert(from.member, status.message().to_owned()),
+                Err(_) => {}
+            }
+            let mut in_turn = (1..=self.members.len()).map(|step| (last_asked + step) % self.members.len());
+            if let Some(member) = in_turn.find(|it| doubtful.is_none() && !failures.contains_key(it)) {
+                last_asked = member;
+                copies.push(send(self.connect(member)));
             }
         }
-        Err(RegistryError(failures.join("; ")))
+        match doubtful {
+            Some(reply) if copies.is_empty() && failures.is_empty() => return Ok(reply),
+            Some(_) if failures.is_empty() => return Err(RegistryError("a write may have taken effect".into())),
+            Some(_) => {}
+            None => {
+                *self.current.lock() = self.connect(last_asked);
+                for member in 0..self.members.len() {
+                    failures.entry(member).or_insert_with(|| format!("no reply within {TIMEOUT:?}"));
+                }
+            }
+        }
+        let named = failures.iter().map(|(member, why)| format!("{}: {why}", address(self.members[*member].uri())));
+        Err(RegistryError(Vec::from_iter(named).join("; ")))
     }
 
-    fn member(&self, turn: usize) -> &Endpoint {
-        &self.members[turn % self.members.len()]
+    /// Always a new connection, as an old one may be half dead.
+    fn connect(&self, member: usize) -> Current {
+        Current { member, channel: channel(&self.members[member], &self.tls) }
     }
 }
 
@@ -172,7 +202,7 @@ fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
     let address = member.strip_prefix("http://").or(member.strip_prefix("https://")).unwrap_or(member);
     let endpoint = Endpoint::from_shared(format!("http://{address}")).ok().filter(|_| !address.contains("://"));
     let endpoint = endpoint.ok_or_else(|| RegistryError(format!("an etcd member is host:port, not {member:?}")))?;
-    Ok(endpoint.connect_timeout(TIMEOUT))
+    Ok(endpoint.connect_timeout(ASK_NEXT_AFTER))
 }
 
 #[async_trait]
@@ -205,11 +235,13 @@ impl Registry for EtcdRegistry {
         self.history.lock().bytes += value.len();
         let name = format!("{:032x}-", xxh3_128(&value));
         let mut operations = vec![put(key.clone(), value.split_to(value.len().min(PART_BYTES)))];
-        for (number, part) in value.chunks(PART_BYTES).enumerate() {
+        let write_part = |(number, part): (usize, &[u8])| {
             let part = put(format!("{key}\0{name}{number:06}"), value.slice_ref(part));
-            if self.commit_if_unchanged(&key, expected, vec![part]).await?.is_none() {
-                return Ok(None);
-            }
+            self.commit_if_unchanged(&key, expected, vec![part])
+        };
+        let writes = Vec::from_iter(value.chunks(PART_BYTES).enumerate().map(write_part));
+        if try_join_all(writes).await?.contains(&None) {
+            return Ok(None);
         }
         if value.is_empty() {
             operations.push(delete(format!("{key}\0"), format!("{key}\x01")));

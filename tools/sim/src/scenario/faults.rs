@@ -78,6 +78,11 @@ impl SimGrid {
         self.act(|grid| grid.registry.process.strike(ProcessFault::Freeze));
     }
 
+    /// Until [`Self::calm`], each write of the registry takes three to five such syncs, and each read up to two.
+    pub fn slow_down_registry(&self, sync_time: Duration) {
+        self.act(|grid| grid.registry.set_sync_time(sync_time));
+    }
+
     pub fn resume_registry(&self) {
         self.act(|grid| grid.registry.process.resume());
     }

@@ -1,13 +1,13 @@
 //! A simulated registry. It is linearizable, but across the network, so a compare-and-swap can take effect late or lose
 //! its reply.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_platform::{Registry, RegistryError, Revision};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Miss, Process, Step, World};
 
@@ -21,6 +21,7 @@ pub struct SimRegistry {
     pub process: Arc<Process>,
     registers: Mutex<Registers>,
     observer: Observer,
+    sync_time: Mutex<Duration>,
 }
 
 impl SimRegistry {
@@ -30,7 +31,13 @@ impl SimRegistry {
             process: Process::new(world, "registry"),
             registers: Mutex::default(),
             observer: Box::new(observer),
+            sync_time: Mutex::default(),
         })
+    }
+
+    /// As in etcd on a busy disk, each call then waits for some syncs before it takes effect, and for one afterwards.
+    pub fn set_sync_time(&self, time: Duration) {
+        *self.sync_time.lock() = time;
     }
 
     pub fn connect(self: &Arc<Self>, caller: &Arc<Process>) -> Arc<dyn Registry> {
@@ -59,17 +66,32 @@ struct Connection {
 impl Connection {
     async fn call<T: Send + 'static>(
         &self,
+        syncs: u32,
         work: impl FnOnce(&mut Registers) -> T + Send + 'static,
     ) -> Result<T, RegistryError> {
-        let registry = self.registry.clone();
-        let answer = move || Some((registry.process.clone(), async move { work(&mut registry.registers.lock()) }));
+        let (registry, sync_time) = (self.registry.clone(), *self.registry.sync_time.lock());
+        let work = async move {
+            let (process, Some(sync_ms)) = (&registry.process, NonZero::new(sync_time.as_millis() as u64)) else {
+                return work(&mut registry.registers.lock());
+            };
+            sleep(sync_time * syncs + Duration::from_millis(process.world.dice.within(0..=sync_ms.get()))).await;
+            let outcome = work(&mut registry.registers.lock());
+            sleep(Duration::from_millis(process.world.dice.within(0..=sync_ms.get()))).await;
+            outcome
+        };
+        let process = self.registry.process.clone();
+        let answer = move || Some((process, work));
         let call = async {
             match self.caller.exchange(&self.registry.process.name, answer).await {
                 Err(Miss::Silence) => std::future::pending().await,
                 outcome => outcome.ok(),
             }
         };
-        timeout(TIMEOUT, call).await.ok().flatten().ok_or_else(|| RegistryError("no reply".into()))
+        timeout(TIMEOUT + sync_time * (syncs + 2), call)
+            .await
+            .ok()
+            .flatten()
+            .ok_or_else(|| RegistryError("no reply".into()))
     }
 }
 
@@ -77,7 +99,7 @@ impl Connection {
 impl Registry for Connection {
     async fn get(&self, key: &str) -> Result<Option<(Revision, Bytes)>, RegistryError> {
         let key = key.to_owned();
-        self.call(move |registers| registers.get(&key).cloned()).await
+        self.call(0, move |registers| registers.get(&key).cloned()).await
     }
 
     async fn swap(
@@ -87,7 +109,7 @@ impl Registry for Connection {
         value: Bytes,
     ) -> Result<Option<Revision>, RegistryError> {
         let (key, caller, registry) = (key.to_owned(), self.caller.clone(), self.registry.clone());
-        self.call(move |registers| {
+        self.call(3, move |registers| {
             (registers.get(&key).map(|(revision, _)| *revision) == expected).then(|| {
                 // Revisions are random, so that nothing can rely on their order.
                 let revision = Revision(caller.world.dice.any());

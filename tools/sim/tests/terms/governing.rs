@@ -146,3 +146,33 @@ fn a_new_coordinator_does_not_deny_a_node_that_has_yet_to_register() {
     grid.revive(&grid.coordinators());
     grid.execute(AdminCommand::Drain { node });
 }
+
+#[test]
+fn a_slow_registry_keeps_its_coordinator_which_still_replaces_a_dead_node() {
+    for sync_ms in [300, 700, 1200] {
+        let grid = grid_with(3, |_| {});
+        let author = grid.map().lineage.author;
+        grid.slow_down_registry(Duration::from_millis(sync_ms));
+        grid.wait(3 * A_WHILE);
+        grid.strike(&grid.peers()[3..4], ProcessFault::Kill);
+        let backup = grid.begin_back_up("tuesday", &grid.data(3_000), Duration::ZERO);
+        grid.wait(A_WHILE);
+        assert!(backup.is_finished(), "with syncs of {sync_ms} ms");
+        grid.finish(backup).unwrap();
+        assert_eq!(grid.map().lineage.author, author, "with syncs of {sync_ms} ms");
+    }
+}
+
+#[test]
+fn with_a_slow_registry_a_coordinator_that_is_dead_or_blind_is_still_replaced() {
+    let kill = |grid: &SimGrid, active: &[String]| grid.strike(active, ProcessFault::Kill);
+    for fault in [kill, |grid: &SimGrid, active: &[String]| grid.cut(active, &grid.nodes())] {
+        let grid = grid_with(3, |_| {});
+        let active = grid.status().coordinator.unwrap();
+        grid.slow_down_registry(Duration::from_millis(700));
+        grid.wait(A_WHILE);
+        fault(&grid, std::slice::from_ref(&active));
+        grid.wait(2 * A_WHILE);
+        assert!(grid.status().coordinator.is_some_and(|now| now != active));
+    }
+}
