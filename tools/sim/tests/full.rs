@@ -1,17 +1,13 @@
 //! R13: scenarios in which the grid's own data fills its disks. A full grid can always free space, comes to rest, and
 //! says what it lacks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, NewBlock, Obstacle, Pace, Placement, Status};
 use gridvault_block::{Block, Compressed, Salt};
-use gridvault_protocol::prefix::Prefix;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid, run_full_disks};
-use gridvault_wire::peer::{CopyFragments, Fill, Shard, TakeInventory};
+use gridvault_wire::peer::{CopyFragments, Fill};
 use tracing::level_filters::LevelFilter;
 
 const DISK_BYTES: u64 = 1 << 20;
@@ -99,44 +95,14 @@ fn r13_repair_leaves_room_to_compact_large_containers() {
 
 #[test]
 fn r13_other_repairs_leave_room_for_containers_with_no_fragment_to_spare() {
-    let mut without_a_shortage = 0;
-    for seed in 1..=4 {
+    for seed in 1..=5 {
         let (grid, backups) = evenly_filled_grid(seed, 15);
-        let held = |node: &String| grid.bytes_of(node, "container");
-        let (before, old) =
-            (BTreeMap::from_iter(grid.nodes().into_iter().map(|it| (it.clone(), held(&it)))), grid.status());
         grid.destroy(&grid.nodes()[..3]);
         grid.wait(A_WHILE);
-        let status = grid.status();
-        assert_eq!(status.obstacle, Some(Obstacle::Room));
-        // With 12 nodes left there is no choice of stand-ins, and all three of a supernode may have had no room to begin with.
-        let short = Vec::from_iter(status.supernodes.iter().zip(&old.supernodes).filter(|(now, _)| now.fragments < 10));
-        for stand_in in short.iter().flat_map(|(now, old)| now.peers.iter().filter(|peer| !old.peers.contains(peer))) {
-            assert!(held(stand_in) <= before[stand_in], "seed {seed}: other repairs have taken the room on {stand_in}");
-        }
-        for (now, _) in &short {
-            assert_no_room_for_a_tenth_fragment(&grid, &now.prefix);
-        }
-        if short.is_empty() {
-            without_a_shortage += 1;
-            assert_eq!(grid.inspect().blocks_by_fragments[..10], [0; 10]);
-            grid.destroy(&grid.nodes()[..1]);
-        }
+        assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
+        assert_eq!(grid.inspect().blocks_by_fragments[..10], [0; 10], "seed {seed}");
+        grid.destroy(&grid.nodes()[..1]);
         backups.into_iter().for_each(|(name, content)| assert_eq!(grid.restore(&name), Ok(content)));
-    }
-    assert!(without_a_shortage >= 2, "{without_a_shortage}");
-}
-
-/// Each container that only nine of the supernode's owners have is too large for the room of each of the other three.
-fn assert_no_room_for_a_tenth_fragment(grid: &SimGrid, prefix: &str) {
-    let map = grid.map();
-    let ask = |shard: Shard| grid.ask(&map.nodes[&shard.holder.node].info.name, &TakeInventory(shard)).unwrap();
-    let supernode = &map.supernodes[&prefix.parse::<Prefix>().unwrap()];
-    let owners = Vec::from_iter(Shard::all_of(supernode).filter(|shard| shard.is_owners(supernode)).map(ask));
-    for (id, file) in owners.iter().flat_map(|owner| &owner.containers) {
-        let lacking = Vec::from_iter(owners.iter().filter(|owner| !owner.containers.contains_key(id)));
-        let fits = lacking.iter().any(|owner| owner.room.growth >= file.length.into());
-        assert!(lacking.len() < 3 || !fits, "{id:?} of {prefix}* could have had a fragment to spare");
     }
 }
 

@@ -301,7 +301,7 @@ impl TaskPlanner<'_> {
             let is_there = |held: &Held| held.has_gap || held.parity_four >= finding.container.length.max(1);
             let has_gap = |owner: &Inventory| owner.containers.get(&finding.id).is_some_and(is_there);
             let room = |it: &Inventory| if has_gap(it) { it.room.compaction } else { it.room.for_repair(urgency) };
-            let slots = self.owners_where(|slot, owner| match finding.owners[slot] {
+            let mut slots = self.owners_where(|slot, owner| match finding.owners[slot] {
                 // A task that must fail would take the turn of those that free space.
                 Possession::Lacks if u64::from(finding.container.length) > room(owner) => false,
                 Possession::Lacks if urgency == Urgency::Critical => true,
@@ -316,8 +316,26 @@ impl TaskPlanner<'_> {
                 Possession::Unproven if !mending_lacks_room(finding, owner) => true,
                 Possession::Unproven | Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
+            if urgency == Urgency::Critical {
+                self.spare_the_reserves(finding, &mut slots);
+            }
             self.fill(finding, slots, urgency)
         })
+    }
+
+    /// The reserve is for one fragment to spare, and other containers need that too. So of the `slots` that lack the
+    /// container, only the one with the most room may take more than an ordinary repair could.
+    fn spare_the_reserves(&self, finding: &Finding, slots: &mut Vec<u8>) {
+        let room = |slot: &u8| {
+            let owner = self.holdings[usize::from(*slot)].answering()?;
+            let is_new = finding.owners[usize::from(*slot)] == Possession::Lacks
+                && finding.spread[usize::from(*slot)].is_none()
+                && !owner.containers.contains_key(&finding.id);
+            is_new.then_some(owner.room.repair).zip(Some(owner.room.growth))
+        };
+        let roomiest = slots.iter().filter_map(|slot| Some((room(slot)?, *slot))).max().map(|(_, slot)| slot);
+        let is_short = |slot: &u8| room(slot).is_some_and(|(room, _)| room < finding.container.length.into());
+        slots.retain(|slot| Some(*slot) == roomiest || !is_short(slot));
     }
 
     /// Each with whether the owners have room for it. A rescue frees no space, since the lost blocks keep their container

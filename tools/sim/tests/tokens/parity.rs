@@ -299,9 +299,22 @@ fn r13_a_conversion_pauses_while_there_is_still_room_for_backups() {
     let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, leaf_bytes: 32 << 10, ..Shape::default() };
     shape.settings.container_bytes = 128 << 10;
     let grid = SimGrid::new(7, shape);
-    // Conversion stops at 91%, and would take this to 96%. The last backup and a checkpoint's ballast may add 4% before it.
-    for number in (0..).take_while(|_| grid.percent_full(&grid.nodes()[0]) < 85) {
-        grid.back_up(&format!("backup {number}"), &grid.data(200_000));
+    // Conversion stops at 91%. A large backup, the journal's swings or a step of the overflow would each overshoot that.
+    let mut backups = Vec::new();
+    loop {
+        let (percent, name) = (grid.percent_full(&grid.nodes()[0]), format!("backup {}", backups.len()));
+        match percent {
+            90 => break,
+            91.. => {
+                grid.delete(&backups.pop().unwrap_or(name));
+                grid.collect();
+            }
+            _ => {
+                grid.back_up(&name, &grid.data(if percent >= 85 { 40_000 } else { 200_000 }));
+                backups.push(name);
+            }
+        }
+        grid.wait(Duration::from_secs(if percent >= 85 { 120 } else { 0 }));
     }
     choose(&grid, Parity::Four);
     grid.wait(Duration::from_secs(120));
