@@ -20,14 +20,14 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
     leader::{
-        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Rely, Renew,
-        Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
+        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Release, Rely,
+        Renew, Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
     names::ReadNames,
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
-        CopyFragments, Fill, Find, FragmentsRead, IsAppending, Join, MarkFailedReads, Ping, ReadFragments, ReadLog,
-        ReadRun, Salvage, SurveyItself, Sweep, TakeInventory, TellEnd, Testify,
+        CopyFragments, Fill, Find, FragmentsRead, Inventory, IsAppending, Join, MarkFailedReads, Ping, ReadFragments,
+        ReadLog, ReadRun, Salvage, SurveyItself, Sweep, TakeInventory, TellEnd, Testify,
     },
     reject,
     roll_call::RollCall,
@@ -101,7 +101,7 @@ impl Service for Node {
             Find => |request| self.peer(request.holder)?.log_reader.find(request).await,
             ReadFragments => |request| self.read_fragments(request).await,
             CopyFragments => |request| self.peer(request.0.holder)?.fragment_reader.copy_fragments(request).await,
-            TakeInventory => |request| self.peer(request.0.holder)?.inventory.take_inventory(request).await,
+            TakeInventory => |request| self.take_inventory(request).await,
             SurveyItself => |request| self.peer(request.0.holder)?.survey_itself(request).await,
             Fill => |request| self.peer(request.shard.holder)?.filler.fill(request).await,
             CheckDisk => |request| self.peer(request.0.holder)?.inventory.check_disk(request).await,
@@ -152,7 +152,7 @@ impl Service for Node {
             ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,
             Unreadable => |request| self.leaders.get(request.leader)?.note_unreadable(request).await,
-            AskRelease => |request| self.leaders.get(request.leader)?.release(request).await,
+            AskRelease => |request| self.release(request).await,
             Step => |request| self.leaders.get(request.leader)?.step(request).await,
             Conclude => |request| self.leaders.get(request.0.leader)?.conclude(request).await,
             Pull => |request| self.leaders.pull(request).await,
@@ -167,6 +167,16 @@ impl Node {
         let read = self.peer(request.holder)?.fragment_reader.read_fragments(request).await?;
         let took_ms = began.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
         Ok(FragmentsRead { gateway_is_free: self.read_admission.is_free(), took_ms, ..read })
+    }
+
+    async fn take_inventory(&self, request: TakeInventory) -> Result<Inventory, Fault> {
+        let peer = self.peer(request.0.holder)?;
+        self.host.aside(async move { peer.inventory.take_inventory(request).await }).await
+    }
+
+    async fn release(&self, request: AskRelease) -> Result<Release, Fault> {
+        let leader = self.leaders.get(request.leader)?;
+        self.host.aside(async move { leader.release(request).await }).await
     }
 
     fn answer_probe(

@@ -22,6 +22,11 @@ impl Tasks {
         self.host.spawn(self.ended.clone().run_until_cancelled_owned(task).map(drop));
     }
 
+    /// See [`Host::spawn_aside_boxed`].
+    pub fn spawn_aside(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.host.spawn_aside_boxed(self.ended.clone().run_until_cancelled_owned(task).map(drop).boxed());
+    }
+
     /// Runs `work` in the calling task. `None` if the group is ended before `work` finishes.
     pub async fn unless_ended<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.ended.run_until_cancelled(work).await

@@ -18,12 +18,14 @@ use nix::sys::{
 };
 use tokio::runtime::Handle;
 
-use crate::pool::Pool;
+use crate::{aside::run_aside, pool::Pool};
 
 /// This process: tasks on a tokio runtime, and computation on at most one thread for each core.
 pub struct OsHost {
     runtime: Handle,
     compute: Pool,
+    /// Polls the tasks that are spawned aside. Writers may wait for those, so they do not queue behind computations.
+    aside: Arc<Pool>,
     /// The first peak of memory that `getrusage` gave. Any higher one is this process's own.
     first_peak_bytes: OnceLock<u64>,
 }
@@ -34,6 +36,7 @@ impl OsHost {
         Arc::new(Self {
             runtime: Handle::current(),
             compute: Pool::new("compute", cores().min(most_threads())),
+            aside: Arc::new(Pool::new("aside", cores().min(most_threads()))),
             first_peak_bytes: OnceLock::new(),
         })
     }
@@ -58,6 +61,10 @@ pub fn most_threads() -> usize {
 impl Host for OsHost {
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);
+    }
+
+    fn spawn_aside_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(run_aside(self.aside.clone(), task));
     }
 
     fn compute_boxed(&self, job: Job) {

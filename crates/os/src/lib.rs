@@ -3,6 +3,7 @@
 //!
 //! This crate knows nothing of blocks or chains.
 
+mod aside;
 mod disk;
 mod extents;
 mod file_system;

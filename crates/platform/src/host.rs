@@ -10,6 +10,12 @@ use crate::Job;
 pub trait Host: Send + Sync + 'static {
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
+    /// Like [`Self::spawn_boxed`], for a task whose steps grow with the stored data. However long one of them takes, it
+    /// holds up no task that answers the network.
+    fn spawn_aside_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_boxed(task);
+    }
+
     /// Queues a CPU-bound job. It runs even if nobody waits for it.
     fn compute_boxed(&self, job: Job);
 
@@ -51,6 +57,17 @@ impl dyn Host {
     {
         let (done, outcome) = completion();
         self.spawn(async move { done.send(task.await) });
+        outcome
+    }
+
+    /// Like [`Self::detach`], as in [`Host::spawn_aside_boxed`].
+    pub fn aside<T, F>(&self, task: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (done, outcome) = completion();
+        self.spawn_aside_boxed(Box::pin(async move { done.send(task.await) }));
         outcome
     }
 

@@ -142,9 +142,9 @@ impl Leader {
             expected: node.expected.clone(),
         });
         leader.tasks.spawn(leader.clone().lead(before.and_then(|before| before.chain.snapshot()), queue));
-        leader.tasks.spawn(leader.clone().reconcile());
+        leader.tasks.spawn_aside(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
-        leader.tasks.spawn(node.clone().keep_retention(leader.clone()));
+        leader.tasks.spawn_aside(node.clone().keep_retention(leader.clone()));
         leader.tasks.spawn(node.clone().keep_trails(leader.clone()));
         leader
     }

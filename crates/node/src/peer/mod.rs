@@ -174,7 +174,7 @@ impl Peer {
         let converted = convert(store.clone(), node.coordinators.clone(), is_older).boxed().shared();
         let saving = saved_map.clone().keep_up_to_date(store.clone(), node.map.clone(), cuts);
         tasks.spawn(converted.clone().then(|()| saving));
-        tasks.spawn(sweeper.clone().run());
+        tasks.spawn_aside(sweeper.clone().run());
         let rewriting = rewrite_own_files(store.clone(), replicas.clone(), node.map.clone());
         tasks.spawn(converted.clone().then(|()| rewriting));
         let noting = saved_map.clone().keep_notes(store.clone());
