@@ -12,7 +12,8 @@ use gridvault_wire::Fault;
 
 use super::{FileName, Store, Volume, journal::overflow, volume::Reservation};
 
-/// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
+/// Each kind of write must leave `1 / N` of the file system's [`scale`] free.
+const LEFT_BY_BACKUPS: u64 = 8;
 const LEFT_BY_REPAIRS: u64 = 12;
 pub(super) const LEFT_BY_BATCHES: u64 = 16;
 const LEFT_BY_GROWTH: u64 = 16;
@@ -23,6 +24,17 @@ const LEFT_BY_LOGS: u64 = 1024;
 pub(super) const LEFT_BY_COMMITS: u64 = 2048;
 /// Enough to tell whether a file system gives out space at all.
 const PROBE_BYTES: u64 = 64 << 10;
+
+/// The size of which a disk's margins are shares. They hold things of a fixed size, such as containers, batches and
+/// segments of the journal, so they grow more slowly than the disk does.
+pub(super) fn scale(total_bytes: u64) -> u64 {
+    total_bytes.min((total_bytes / 2).clamp(2 << 30, 8 << 30))
+}
+
+/// What backups leave of a disk's capacity. Beyond the margins, it lets a large disk take part in critical repairs.
+fn reserve(capacity_bytes: u64) -> u64 {
+    (scale(capacity_bytes) / LEFT_BY_BACKUPS).max(capacity_bytes / 32)
+}
 
 pub(super) fn is_lack_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
@@ -107,7 +119,7 @@ impl Store {
     /// See [`gridvault_protocol::survey::Inventory::free_percent`].
     pub fn free_percent(&self) -> u8 {
         // Compaction's copies and the journal come and go, and must not fill the disk meanwhile.
-        let passing = (self.capacity_bytes / 16).min(4 << 30);
+        let passing = (reserve(self.capacity_bytes) / 2).min(4 << 30);
         let free = u128::from(self.bytes_until_full().unwrap_or(0).saturating_sub(passing));
         (100 * free / (free + u128::from(self.volume.used_bytes())).max(1)) as u8
     }
@@ -126,19 +138,18 @@ impl Store {
     }
 
     fn bytes_until_full(&self) -> Option<u64> {
-        const GIB: u64 = 1 << 30;
-        let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
+        let reserve = reserve(self.capacity_bytes);
         let (headroom, space) = (self.headroom_bytes(), self.volume.space());
         let of_capacity =
             self.capacity_bytes.checked_sub(self.volume.used_bytes() + reserve.max(reserve / 2 + headroom));
-        let of_file_system = space.free_bytes.checked_sub(GIB.min(space.total_bytes / 8) + headroom);
+        let of_file_system = space.free_bytes.checked_sub(self.volume.margin(LEFT_BY_BACKUPS) + headroom);
         of_capacity.min(of_file_system).filter(|_| !self.volume.is_overflowing())
     }
 
     /// Only work that leaves the disk no fuller may exceed its capacity.
     pub fn room(&self) -> Room {
         let (room, left) = (self.room_in_file_system(), self.capacity_bytes.saturating_sub(self.volume.used_bytes()));
-        let beyond = |share| left.saturating_sub(self.volume.margin(share).min(self.capacity_bytes / share));
+        let beyond = |share| left.saturating_sub(self.volume.margin(share).min(scale(self.capacity_bytes) / share));
         Room {
             repair: room.repair.min(beyond(LEFT_BY_REPAIRS)),
             growth: room.growth.min(beyond(LEFT_BY_GROWTH)),
@@ -229,5 +240,20 @@ impl Store {
             }
             reserved => reserved.map(Some),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn r13_a_larger_disk_has_no_smaller_reserve_and_no_larger_share_in_it() {
+        let sizes = Vec::from_iter((1..2000u64).map(|step| step.pow(3) << 12));
+        for pair in sizes.windows(2) {
+            let share = |size: u64| reserve(size) as f64 / size as f64;
+            assert!(reserve(pair[0]) <= reserve(pair[1]) && share(pair[0]) >= share(pair[1]), "{pair:?}");
+        }
+        assert_eq!([1 << 30, 4 << 30, 16 << 30, 1 << 40].map(reserve), [128 << 20, 256 << 20, 1 << 30, 32 << 30]);
     }
 }

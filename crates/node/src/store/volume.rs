@@ -23,7 +23,7 @@ use super::{
     ChainFile, Edit, Event, FileName, Life, Reason,
     overlay::{Overlay, Patch},
     set_aside::REJOINED,
-    space::is_lack_of_space,
+    space::{is_lack_of_space, scale},
     sparing::Sparing,
     tails::{Tail, Tails},
     vanished::Folders,
@@ -589,13 +589,13 @@ impl Volume {
         Ok(())
     }
 
-    /// The free space beyond a margin of `1 / share` of the file system, or of 8 GiB if the file system is larger.
+    /// The free space beyond a margin of `1 / share` of the file system's [`scale`].
     pub fn free_bytes_beyond(&self, share: u64) -> u64 {
         self.space().free_bytes.saturating_sub(self.margin(share))
     }
 
     pub(super) fn margin(&self, share: u64) -> u64 {
-        self.space().total_bytes.min(8 << 30) / share
+        scale(self.space().total_bytes) / share
     }
 
     /// Succeeds if this write and all others under way fit in [`Self::free_bytes_beyond`] that `share`.
