@@ -277,6 +277,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3520 [A command succeeds only once its rule holds](3520-a-command-succeeds-once-its-rule-holds.md)
 - 3521 [A report is a lower bound, or says "unknown"](3521-a-report-is-a-lower-bound.md)
 - 3830 [A drive that owes an answer is in no margin](3830-a-drive-that-owes-an-answer-is-in-no-margin.md)
+- 3831 [Long steps leave the network's threads](3831-long-steps-leave-the-networks-threads.md)
+- 3832 [What a disk's reserve has to hold](3832-what-a-disks-reserve-has-to-hold.md)
 
 ## Testing
 
