@@ -1,6 +1,6 @@
-//! Reads a disk from front to back, with several requests in flight, and makes up the zeros of its holes.
+//! Reads a disk from front to back, with several requests in flight, and makes up the zeros of its long holes.
 
-use std::{collections::VecDeque, io, ops::Range};
+use std::{collections::VecDeque, io, iter, ops::Range};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -106,10 +106,18 @@ impl<'a> Reader<'a> {
                 self.started_to = hole.end;
                 continue;
             }
-            let end = expected.end.min(hole.start).min(start.saturating_add(self.options.piece_bytes() as u64));
+            let end =
+                self.end_of_read(start..expected.end.min(start.saturating_add(self.options.piece_bytes() as u64)));
             self.started.push_back((start..end, self.disk.read(start..end)));
             (self.started_bytes, self.started_to) = (self.started_bytes + end - start, end);
         }
+    }
+
+    /// A read goes through holes that are shorter than the longest leaf. They take less time than a request for what follows.
+    fn end_of_read(&self, Range { start, end }: Range<u64>) -> u64 {
+        let after = |offset| Some(self.holes.first_ending_after(offset));
+        let ends_it = |hole: &Range<u64>| hole.end >= end || hole.end - hole.start >= self.zeros.len() as u64;
+        iter::successors(after(start), |hole| after(hole.end)).find(ends_it).map_or(end, |hole| hole.start.min(end))
     }
 
     /// Returns some bytes from the start of `range` on: at least one, and more than the range if they are at hand.
@@ -125,7 +133,8 @@ impl<'a> Reader<'a> {
                 Ok(data.slice((start - range.start) as usize..))
             }
             next => {
-                let range = start..end.min(hole.start).min(next.map_or(end, |(next, _)| next.start));
+                let end = end.min(next.map_or(end, |(next, _)| next.start));
+                let range = start..self.end_of_read(start..end);
                 self.started_to = self.started_to.max(range.end);
                 of_length(self.disk.read(range.clone()).await?, &range)
             }

@@ -165,6 +165,18 @@ async fn holes_are_not_read_and_nor_is_what_lies_far_from_a_change() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_holes_add_no_reads() {
+    let mut reads = Vec::new();
+    for has_holes in [false, true] {
+        let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 640_000)));
+        (0..5000).filter(|_| has_holes).for_each(|pair| image.discard(2 * pair, 1));
+        image.back_up(&client, &ledger()).await;
+        reads.push(image.reads.lock().len());
+    }
+    assert!(reads[1] <= reads[0], "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bitmap_that_misses_changes_is_found_out() {
     let (client, mut image) = (Grid::default().client(), Image::of(noise("disk", 1_000_000)));
     image.back_up(&client, &ledger()).await;
