@@ -270,6 +270,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3430 [A series is stated, and guards read trails](3430-a-series-is-stated.md)
 - 3490 [A source's failure never passes for its end](3490-a-sources-failure-never-passes-for-its-end.md)
 - 3920 [Direct reads on FUSE, and their proof](3920-direct-reads-on-fuse-and-their-proof.md)
+- 3921 [A source is read no more than needed](3921-a-source-is-read-no-more-than-needed.md)
 - 3491 [Hard links and holes on shares](3491-hard-links-and-holes-on-shares.md)
 - 3950 [No share is trusted with hard links](3950-no-share-is-trusted-with-hard-links.md)
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)

@@ -50,7 +50,8 @@ pub struct File {
     pub bytes: u64,
     /// The holes of a sparse file, in order. They take no space in the stream.
     pub holes: Holes,
-    /// `None` if the file could change without its stamp changing, so that the next backup must read it.
+    /// `None`, or only a hash of the content, if the file could change without its stamp changing. The next backup must
+    /// then read it.
     pub stamp: Option<Stamp>,
     /// The offset of the file's data in the stream.
     #[serde(skip)]

@@ -76,6 +76,8 @@ pub(crate) struct Seen {
     pub volume_stays_itself: bool,
     /// The previous backup has the same stamp, whether or not that is believed, or has none and the same size and time.
     pub was_read_before: bool,
+    /// The previous backup's [stamp of the content](crate::stamps::of_content), if it has one.
+    pub last_reading: Option<Stamp>,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.

@@ -21,6 +21,7 @@ use crate::{
     read::SMALL_FILE_BYTES,
     recheck::{Doubted, if_small, same_small_files},
     spooled::Spooled,
+    stamps::is_from_a_clock,
     trust::{Belief, Trust},
 };
 
@@ -165,7 +166,8 @@ fn keep_unchanged(
 }
 
 /// Returns whether the stamps are the same. The item then gets the data and the attributes of the `old` entry.
-fn take_over_if_stamped_alike(old: Entry, Item { entry: new, seen }: &mut Item) -> bool {
+fn take_over_if_stamped_alike(mut old: Entry, Item { entry: new, seen }: &mut Item) -> bool {
+    seen.last_reading = old.file_mut().and_then(|file| file.stamp.take_if(|stamp| !is_from_a_clock(*stamp)));
     let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
     let size_and_time = |entry: &Entry| entry.file().map(|file| (file.bytes, entry.modified));
     let is_alike = marks(&old).is_some() && marks(&old) == marks(new);

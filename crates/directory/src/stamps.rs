@@ -19,8 +19,9 @@ use std::{
 use gridvault_os::{FileSystem, hash_extents, is_open_for_writing, uptime, write_back_pages};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, SeekFrom, fstat, seek, syncfs};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Stamp, Time, cursor::open, metadata::describe_stamp};
+use crate::{File, Stamp, Time, cursor::open, metadata::describe_stamp};
 
 /// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
 const TICK: Duration = Duration::from_millis(20);
@@ -71,6 +72,15 @@ pub(crate) fn with_extents(stamp: Stamp, directory: &OwnedFd, name: &OsStr) -> O
     let mut hasher = DefaultHasher::new();
     hash_extents(&file, &mut hasher).ok()?;
     Some(Stamp { inode: stamp.inode ^ hasher.finish(), ..stamp })
+}
+
+/// Takes the place of the stamp in a file that has none, and was found sound by a second reading. It is not
+/// [from a clock](is_from_a_clock), so no scan ever finds it, and the file is read again. If that reading gives the same, it
+/// too is a state that the file has had, and needs no second one.
+pub(crate) fn of_content(file: &File, hash_of_data: u128) -> Stamp {
+    let bounds = file.holes.iter().flat_map(|hole| [hole.start, hole.end]).chain([file.bytes]);
+    let hash = hash_of_data ^ xxh3_128(&Vec::from_iter(bounds.flat_map(u64::to_le_bytes)));
+    Stamp { inode: hash as u64, changed: Time { seconds: (hash >> 64) as i64, nanoseconds: 0 } }
 }
 
 /// A ctime of whole seconds was most likely set by the builder of an image, which may give its next release the same.

@@ -25,7 +25,7 @@ use crate::{
     items::Item,
     links,
     metadata::{Handle, describe, describe_stamp},
-    stamps::{may_change_unseen, wait_for_writes},
+    stamps::{may_change_unseen, of_content, wait_for_writes},
 };
 
 /// How much is read beyond a file's size, if that understates it. Some such files have no end.
@@ -127,15 +127,18 @@ impl Reader<'_> {
         let stamp = telling.filter(|&(stamp, stamps)| !stamps.may_have_late_writes(stamp, &source, kind));
         let source = UncachedFile::new(source.into(), &stat, kind);
 
+        forget_cache(&source, kind)?;
         let after = self.read_once(&source, kind, &stat, stamp.is_some(), &mut fresh)?;
         let is_steady = is_same(&stat, &after);
+        let content = fresh.file().filter(|_| may_hide).map(|file| of_content(file, self.output.hasher.digest128()));
         let is_sound = !is_short(&source, &stat, &fresh)
-            && (is_steady && !may_hide || self.reads_the_same(&source, kind, &fresh)?);
+            && (is_steady && (!may_hide || content == seen.last_reading)
+                || self.reads_the_same(&source, kind, &fresh)?);
         if !is_sound {
             fresh.is_torn = !self.read_anew(&source, kind, after, &mut fresh)?;
         }
         let stamp = stamp.filter(|_| is_steady && is_sound && failure.is_none()).map(|(stamp, _)| stamp);
-        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp);
+        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp.or(content.filter(|_| is_sound)));
         let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
         self.output.problems.extend(failure);
         *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };

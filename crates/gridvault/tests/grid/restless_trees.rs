@@ -87,6 +87,22 @@ fn a_remote_file_that_changes_and_keeps_its_times_is_read_again_or_marked() {
     assert_prints(&(changing_under_fuse(change) + script), r#"11 1 "torn":true 2"#);
 }
 
+/// Last night's reading stands for the second one. That of a torn file does not, though tonight's may be torn alike.
+#[test]
+fn a_remote_file_is_read_once_if_it_is_as_last_night_and_twice_otherwise() {
+    let change = r#"
+        with open("readings", "a") as log: print(n, file=log)
+        if os.path.exists("busy"): file.seek(-1, 2), file.write(b"%d" % (n % 2))
+    def getattr(self, path, fh=None): return super().getattr(path) | {"st_ctime": 1.5, "st_mtime": 1.5}"#;
+    let script = r#"
+        night() { : >readings; gridvault backup db view || echo failed; wc -l <readings; }
+        night; night; night; restored db table | cmp - real/table
+        printf new | dd of=real/table conv=notrunc; night; night; restored db table | cmp - real/table
+        touch busy; printf 9 | dd of=real/table conv=notrunc; night; night"#;
+    let server = changing_under_fuse(change).replace("/dev/zero", "/dev/urandom");
+    assert_prints(&(server + script), "2 1 1 2 1 failed 4 failed 4");
+}
+
 /// The writer sets the start and then the end of the file. Once a mapped page is dirty, that moves no time.
 #[test]
 fn a_backup_that_exits_0_holds_no_mixture_of_a_file_that_is_written_or_mapped() {
