@@ -23,5 +23,16 @@ That was not made the only way, since a server that streams, as from an archive,
 The flag is set with `fcntl`, after the opening. Servers that pass a file's flags on would otherwise need aligned buffers of their own. If a read
 is refused as unaligned anyway, the flag is cleared.
 
-**What the look cannot tell:** a page that another program has mapped cannot be dropped, so a read that ends in it is believed.
+**The second wrong guess: the page stays long enough to be seen.** Each opening of the file empties its cache, and an opener that waits for the page's
+lock does so just as the read returns. Beside a loop of openings, 3 to 10 of 20 backups still stored zeros. Nothing was found that makes the fallback
+fail, or that counts it for the thread. So the file's first page stays mapped as a *witness*, for one more read of 4 KiB. If it takes no fault
+after the look, nobody has emptied the cache, and the look is proof. Otherwise, and in a file of one page, the read is believed after 24 looks that
+found nothing, and refused after 4 that found the page. That is no proof, but even if half of the looks miss, both readings pass under once in 10^9 times.
+To refuse at once would fail the backup of every healthy file that is often opened. An event of inotify comes only after the opening has ended, which is too late.
+
+`fadvise` leaves the pages that another program has mapped, so the cache is emptied by an opening too. The price: a healthy file is refused if a
+program touches the very page during each of four reads.
+
+**What no look can tell:** if the server makes the kernel keep its cache, and a program has mapped the made-up page, that cannot be dropped, and the
+read is believed. To refuse it would fail every backup of a running program on such a share. A file that cannot seek has only one look.
 NFS and SMB are read through the cache as before. No server of either was at hand.

@@ -1,17 +1,22 @@
-//! Reads a file on FUSE, and never passes on zeros that the kernel has made up.
+//! Reads a file on FUSE, and does not pass on zeros that the kernel has made up.
 //!
 //! If a server answers a read with too few bytes, the kernel fills the rest of its cache's pages with zeros. A direct read
 //! has no such pages, but the kernel silently finishes a short one through the cache. That leaves the read's last page
-//! there. So what a direct read gives is the server's own if that page is not cached afterwards (journal 3920).
+//! there. So what a direct read gives is the server's own if that page is not cached afterwards, and nobody has emptied the
+//! cache meanwhile, as each opening of the file does. A *witness* tells of that: the file's first page, which stays mapped
+//! until the cache is emptied (journal 3920).
 
 use std::{
+    ffi::c_long,
     fs::File,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read},
+    num::NonZero,
+    os::{fd::AsRawFd, unix::fs::FileExt},
 };
 
-use memmap2::MmapOptions;
+use memmap2::{MmapOptions, MmapRaw};
 use nix::sys::resource::{UsageWho, getrusage};
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use rustix::{
     fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl},
     param::page_size,
@@ -19,13 +24,31 @@ use rustix::{
 
 use crate::absent_ranges;
 
-/// Another program's reading may also have brought the page in.
-const TRIES: usize = 4;
+/// A read fails once its page has been found in the cache this often. Another program may have brought it in.
+const MAX_SIGHTINGS: usize = 4;
+/// Without a witness, a read is believed once its page has been absent this often.
+const LOOKS: usize = 24;
 
 pub(crate) struct FuseReads {
     former_flags: OFlags,
-    /// Held for writing to empty the cache, which would destroy the evidence of another thread's read.
-    cache: RwLock<()>,
+    witness: Mutex<Witness>,
+}
+
+#[derive(Default)]
+struct Witness {
+    page: Option<MmapRaw>,
+    /// How often the cache has been found emptied.
+    era: u64,
+}
+
+#[derive(PartialEq)]
+enum Look {
+    /// The data has no zeros that could be made up, or the file has no cache.
+    Needless,
+    Absent,
+    Cached,
+    /// The file's size has been cut since the read.
+    Gone,
 }
 
 impl FuseReads {
@@ -33,7 +56,7 @@ impl FuseReads {
     pub fn begin(file: &File) -> Option<Self> {
         let former_flags = fcntl_getfl(file).ok()?;
         fcntl_setfl(file, former_flags | OFlags::DIRECT).ok()?;
-        Some(Self { former_flags, cache: RwLock::default() })
+        Some(Self { former_flags, witness: Mutex::default() })
     }
 
     /// Another program may share the open file, as with stdin.
@@ -41,48 +64,71 @@ impl FuseReads {
         let _ = fcntl_setfl(file, self.former_flags);
     }
 
-    /// Fills `into` by `read`, which reads `file` at `offset`. Fails if the server keeps giving less than the kernel does.
-    pub fn read(
-        &self,
-        file: &File,
-        into: &mut [u8],
-        offset: u64,
-        mut read: impl FnMut(&mut [u8]) -> io::Result<usize>,
-    ) -> io::Result<usize> {
-        let is_in_doubt = |data: &[u8]| {
-            ends_a_page_with_zero(data, offset) && is_cached(file, offset + data.len() as u64 - 1) != Some(false)
-        };
-        let shared = self.cache.read();
-        let mut bytes = match read(into) {
-            // The reads go on to a file system that wants them aligned, and keeps a cache of its own.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                self.end(file);
-                read(into)?
+    /// For a file of `file_bytes`. Fails if the server keeps giving less than the kernel does.
+    pub fn read_at(&self, file: &File, file_bytes: u64, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        let (mut end, mut sightings) = (file_bytes.min(offset + into.len() as u64), 0);
+        for looks in 1..LOOKS + MAX_SIGHTINGS {
+            // A page cannot be its own witness.
+            let era = if offset < end && end > page_size() as u64 { self.era(file) } else { None };
+            let bytes = self.directly(file, || file.read_at(into, offset))?;
+            let look = || look_for(file, &into[..bytes], offset);
+            match look() {
+                Look::Needless => return Ok(bytes),
+                Look::Absent if looks - sightings == LOOKS || era.is_some() && era == self.era(file) => {
+                    return Ok(bytes);
+                }
+                Look::Absent => {}
+                // A backing file's page stays, and a mapped one if the server keeps the cache. Neither tells of this read.
+                _ if (0..MAX_SIGHTINGS).all(|_| self.empty_cache(file).is_ok() && look() == Look::Cached) => {
+                    return Ok(bytes);
+                }
+                _ if sightings + 1 == MAX_SIGHTINGS => break,
+                _ => sightings += 1,
             }
-            outcome => outcome?,
-        };
-        if !is_in_doubt(&into[..bytes]) {
-            return Ok(bytes);
-        }
-        drop(shared);
-        let (_alone, forget) = (self.cache.write(), || fadvise(file, 0, None, Advice::DontNeed));
-        for _ in 0..TRIES {
-            // A page that some program has mapped stays, and so does one of a backing file. Neither tells of this read.
-            let stays = |_| forget().is_ok() && is_cached(file, offset + bytes as u64 - 1) == Some(true);
-            if (0..TRIES).all(stays) || !fcntl_getfl(file)?.contains(OFlags::DIRECT) {
-                return Ok(bytes);
-            }
-            forget()?;
-            bytes = read(into)?;
-            if !is_in_doubt(&into[..bytes]) {
-                return Ok(bytes);
-            }
+            end = offset + bytes as u64;
         }
         Err(short_read())
     }
+
+    /// For a file that can be read only once, and has come to `offset`.
+    pub fn read_on(&self, mut file: &File, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        let bytes = self.directly(file, || file.read(into))?;
+        match look_for(file, &into[..bytes], offset) {
+            Look::Needless | Look::Absent => Ok(bytes),
+            Look::Cached | Look::Gone => Err(short_read()),
+        }
+    }
+
+    fn directly(&self, file: &File, mut read: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
+        match read() {
+            // The reads go on to a file system that wants them aligned, and keeps a cache of its own.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                self.end(file);
+                read()
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A number that stays the same for as long as the cache is not emptied.
+    fn era(&self, file: &File) -> Option<u64> {
+        let Witness { page, era } = &mut *self.witness.lock();
+        *page = page.take().or_else(|| map_page(file, 0).ok());
+        let faults = fault_in(page.as_ref()?);
+        *era += u64::from(!matches!(faults, Ok(Faults { minor: 0, major: 0 })));
+        Some(*era)
+    }
+
+    fn empty_cache(&self, file: &File) -> io::Result<()> {
+        let mut witness = self.witness.lock();
+        witness.page = None;
+        // Only an opening takes the pages that another program has mapped.
+        drop(File::open(format!("/proc/self/fd/{}", file.as_raw_fd())));
+        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    }
 }
 
-pub(crate) fn short_read() -> io::Error {
+fn short_read() -> io::Error {
     io::Error::other("its file system delivers fewer bytes than it has")
 }
 
@@ -92,20 +138,46 @@ fn ends_a_page_with_zero(data: &[u8], offset: u64) -> bool {
     data.iter().skip(first_end).step_by(page_size()).chain(data.last()).any(|&byte| byte == 0)
 }
 
-/// Whether the cache has the byte at `offset`. `None` if the file no longer has it. Asking may bring it in.
-fn is_cached(file: &File, offset: u64) -> Option<bool> {
-    let start = offset - offset % page_size() as u64;
-    // A file that has no cache cannot be mapped.
-    if !absent_ranges(file, start, 1).is_ok_and(|absent| absent.is_empty()) {
-        return Some(false);
+/// Looks in the cache for the last page of `data`, which has been read at `offset`.
+fn look_for(file: &File, data: &[u8], offset: u64) -> Look {
+    if !ends_a_page_with_zero(data, offset) || fcntl_getfl(file).is_ok_and(|flags| !flags.contains(OFlags::DIRECT)) {
+        return Look::Needless;
+    }
+    let start = (offset + data.len() as u64 - 1) / page_size() as u64 * page_size() as u64;
+    match absent_ranges(file, start, 1) {
+        // A file that has no cache cannot be mapped.
+        Err(_) => return Look::Needless,
+        Ok(absent) if !absent.is_empty() => return Look::Absent,
+        Ok(_) => {}
     }
     // For a user who may only read the file, `mincore` calls every page cached. To fault in one that is not takes a read.
-    let reads = || getrusage(UsageWho::RUSAGE_THREAD).map(|usage| usage.major_page_faults()).ok();
-    let (page, before) = (MmapOptions::new().offset(start).len(1).map_raw_read_only(file).ok()?, reads());
-    match page.advise(memmap2::Advice::Random).and_then(|()| page.advise(memmap2::Advice::PopulateRead)) {
-        Ok(()) => Some(reads() == before),
-        // Before Linux 5.14.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => Some(true),
-        Err(_) => None,
+    match map_page(file, start).and_then(|page| fault_in(&page)) {
+        Ok(Faults { major: 0, .. }) => Look::Cached,
+        Ok(_) => {
+            let _ = fadvise(file, start, NonZero::new(page_size() as u64), Advice::DontNeed);
+            Look::Absent
+        }
+        Err(_) => Look::Gone,
     }
+}
+
+fn map_page(file: &File, start: u64) -> io::Result<MmapRaw> {
+    let page = MmapOptions::new().offset(start).len(1).map_raw_read_only(file)?;
+    page.advise(memmap2::Advice::Random).map(|()| page)
+}
+
+struct Faults {
+    minor: c_long,
+    major: c_long,
+}
+
+/// Makes the kernel read the page, which fails with an error where a read by this process would raise a signal.
+fn fault_in(page: &MmapRaw) -> io::Result<Faults> {
+    let before = getrusage(UsageWho::RUSAGE_THREAD)?;
+    // Linux has this advice since 5.14. Without it, every page seems to be mapped already.
+    page.advise(memmap2::Advice::PopulateRead)
+        .or_else(|it| if it.kind() == ErrorKind::InvalidInput { Ok(()) } else { Err(it) })?;
+    let after = getrusage(UsageWho::RUSAGE_THREAD)?;
+    let minor = after.minor_page_faults() - before.minor_page_faults();
+    Ok(Faults { minor, major: after.major_page_faults() - before.major_page_faults() })
 }

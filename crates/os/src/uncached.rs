@@ -24,10 +24,7 @@ use rustix::{
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
-use crate::{
-    FileSystem,
-    fuse_reads::{FuseReads, short_read},
-};
+use crate::{FileSystem, fuse_reads::FuseReads};
 
 const RWF_DONTCACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 /// Absent pages are noted, and dropped, a window at a time. Concurrent reads are less than a window apart.
@@ -67,7 +64,7 @@ impl UncachedFile {
     /// Like [`FileExt::read_at`].
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         if let Some(fuse) = &self.fuse {
-            return fuse.read(&self.file, into, offset, |into| self.file.read_at(into, offset));
+            return fuse.read_at(&self.file, self.bytes, into, offset);
         }
         let has_dontcache = self.has_dontcache.load(Relaxed);
         let will_evict = !(self.is_read_at_once && has_dontcache) && self.move_to(offset / WINDOW_BYTES);
@@ -128,12 +125,8 @@ struct Stream {
 
 impl Read for Stream {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let (mut file, mut has_read) = (&self.input.file, false);
-        let Some(fuse) = &self.input.fuse else { return file.read(into) };
-        // What is in doubt cannot be read again, so it is refused.
-        let once =
-            |into: &mut [u8]| if has_read { Err(short_read()) } else { file.read(into).inspect(|_| has_read = true) };
-        fuse.read(&self.input.file, into, self.offset, once).inspect(|bytes| self.offset += *bytes as u64)
+        let Some(fuse) = &self.input.fuse else { return self.input.file.read(into) };
+        fuse.read_on(&self.input.file, into, self.offset).inspect(|bytes| self.offset += *bytes as u64)
     }
 }
 

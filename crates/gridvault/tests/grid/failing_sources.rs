@@ -187,6 +187,30 @@ fn a_share_that_is_always_short_at_one_place_gives_no_zeros_and_keeps_its_true_o
     assert_prints(&(server + script), "1 1 1 1 1 end middle 1 1 1 1 1 end middle");
 }
 
+/// Each opening empties the file's cache, and so hides that a read has gone through it. A mapping keeps pages there.
+#[test]
+fn a_program_that_opens_or_maps_a_file_neither_hides_a_short_read_nor_fails_a_whole_one() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        os.stat(path.replace("/real/", "/view/")); __import__("time").sleep(0.01)
+        return os.pread(fh, max(0, min(size, os.fstat(fh).st_size // 2 - offset)) if "odd" in path else size, offset)"#;
+    let script = r#"
+        head -c 100000 /dev/urandom >real/odd; head -c 1000 real/odd >real/odd-page; head -c 100000 /dev/zero >real/zeros
+        stored() { for night in $(seq $2); do gridvault put $1 view/$1 && echo stored; done | wc -l; touch done; wait $!; rm done; }
+        opening() { (while test ! -e done; do : <view/$1; done) & }
+        mapping() {
+            python3 -c "if True:
+                import mmap, os, time
+                pages = mmap.mmap(os.open('view/$1', os.O_RDONLY), 0, prot=mmap.PROT_READ)
+                while not os.path.exists('done'): pages[-1]; open('mapped', 'w'); time.sleep(0.001)" &
+            until test -e mapped; do kill -0 $!; sleep 0.01; done
+        }
+        opening odd; stored odd 10; opening odd-page; stored odd-page 10; opening zeros; stored zeros 1
+        mapping odd; stored odd 3; gridvault get zeros | cmp - real/zeros"#;
+    let server = through_fuse(quirks).replace("nothreads=True", "nothreads=False");
+    assert_prints(&(server + script), "0 0 1 0");
+}
+
 #[test]
 fn an_attribute_that_is_listed_and_not_found_is_read_again_or_named_as_missing() {
     let quirks = r#"
