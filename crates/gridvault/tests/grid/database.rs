@@ -151,3 +151,19 @@ fn the_recipe_for_postgresql_brings_databases_and_roles_to_a_new_server() {
     assert_eq!(new.digest("shop"), old.digest("shop"));
     assert_eq!(new.sql("shop", "select datdba::regrole from pg_database where datname = 'shop'"), "clerk\n");
 }
+
+#[test]
+fn the_hook_for_postgresqls_log_overwrites_nothing_and_tells_a_failure_from_the_end() {
+    let grid = Grid::up("--nodes 12");
+    let hook = |arguments: &str| grid.shell(&format!("{}/../hooks/postgresql-wal {arguments}", crate::jobs::RECIPES));
+    grid.shell("echo first >first; echo other >other").succeeds();
+    for name in ["0001", "0001", "02.history"] {
+        hook(&format!("archive db1/wal {name} first")).succeeds();
+        hook(&format!("archive db1/wal {name} other")).exits(1);
+        hook(&format!("restore db1/wal {name} back && cmp back first && rm back")).succeeds();
+    }
+    assert_eq!(grid.run("ls db1/wal/ --versions --json").succeeds().text().lines().count(), 1);
+    hook("restore db1/wal 0002 back").exits(1);
+    hook("restore db1/wal 0001 back --config missing.toml").exits(126);
+    hook("archive db1/wal 0002 first --config missing.toml").exits(1);
+}
