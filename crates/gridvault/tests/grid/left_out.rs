@@ -137,7 +137,7 @@ fn a_source_or_a_cache_under_a_mount_that_hangs_is_given_up() {
 fn a_mount_of_backups_is_left_out_unless_it_is_what_is_backed_up() {
     let script = r#"
         mkdir -p home/old pay; echo 1 >home/notes; echo salaries >pay/roll
-        gridvault token create pay --role append --domain default --out pay.toml
+        gridvault token create pay --role append --domain default --out pay.toml; gridvault put notes home/notes
         gridvault secret create secret; gridvault --config pay.toml --secret secret backup pay pay
         gridvault --secret secret mount home/old & server=$!; trap "kill $server" EXIT
         until mountpoint -q home/old; do kill -0 $server; sleep 0.1; done

@@ -263,6 +263,7 @@ fn a_neighbour_whose_name_looks_like_a_time_hides_no_missing_mount_and_no_forgot
     let script = r#"
         mkdir -p one/share other; echo 1 | tee one/file >other/file; gridvault secret create secret
         for name in plain sealing; do gridvault token create $name --role append --out $name.toml; done
+        gridvault put first other/file; gridvault --config plain.toml put first other/file
         for pair in 'home/jan/DATE home/may/DATE' 'uid/DATE/1001 uid/DATE/1002' 'jan/DATET03:00 may/DATET04:10'; do
             night() { read -r one other <<<${pair//DATE/2027-01-0$1}; }
             mount -t tmpfs none one/share; touch one/share/ledger
