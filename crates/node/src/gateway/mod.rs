@@ -12,6 +12,7 @@ mod check;
 mod commit;
 mod confirm;
 mod fail_fast;
+mod failed_read;
 mod guard;
 mod in_force;
 mod jobs;

@@ -7,6 +7,7 @@
 
 mod blocks;
 mod gathering;
+mod hedge;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,6 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::Serial;
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    QUORUM, SLOTS,
     erasure::Remains,
     manifest::Location,
     map::{Holder, Supernode},
@@ -32,7 +32,10 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use self::gathering::{Gathering, Part};
+use self::{
+    gathering::{Gathering, Part},
+    hedge::{Avoid, Event, Hedge, Next},
+};
 use crate::{rpc::Rpc, shunned::Shunned};
 
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
@@ -45,9 +48,6 @@ const MAX_RUNS: usize = 64;
 const MAX_GAP_IN_RUN_BYTES: u64 = 4 << 10;
 /// A holder that is busy or has failed is asked again at most this often.
 const ASK_EVERY: Duration = Duration::from_millis(250);
-/// Rather than drop the fragments that it has, a client's read keeps asking the holders that have failed, for as long
-/// as those fragments took, and at most for this long. A quick read does better to start again, with a newer map.
-const LONGEST_INSISTENCE: Duration = Duration::from_secs(5);
 
 /// When a read last got fragments or bytes of them, or moved up in a disk's queue.
 #[derive(Default)]
@@ -111,18 +111,6 @@ impl Purpose {
     fn runs_in_a_request(self) -> usize {
         if self.is_background() { usize::MAX } else { MAX_RUNS }
     }
-
-    /// How long a holder has before others are asked too, given how long most holders took. No fixed time would do:
-    /// a millisecond is usual for a cache, and a second for a hard disk with a queue.
-    fn hedge_after(self, usual: Option<Duration>) -> Duration {
-        match (self, usual) {
-            // In a restore this means that all the disks have long queues, so asking more disks would not help.
-            (Self::Client(Reach::Around, _), None) => 5 * LONGEST_WAIT,
-            (_, None) => LONGEST_WAIT,
-            (Self::Client(..), Some(usual)) => Duration::from_millis(100) + 3 * usual,
-            (Self::Background(_), Some(usual)) => LONGEST_WAIT + usual,
-        }
-    }
 }
 
 /// Too few good fragments were found.
@@ -152,12 +140,10 @@ impl Shortfall {
 pub struct BlockReader {
     host: Arc<dyn Host>,
     rpc: Arc<Rpc>,
-    /// Nodes whose disks were lately busy, or slower than decoding around them. Kept apart from the nodes that have
-    /// failed, since the leaders on these nodes may be healthy.
+    /// See [`Avoid`].
     slow_holders: Shunned,
-    /// Nodes at which a read has lately stood still. Only that is worth decoding a stripe's piece for.
     stuck_holders: Shunned,
-    /// When a read of pieces was last late, although it had got something.
+    /// See [`Event::Late`].
     crowded: Mutex<Option<Instant>>,
 }
 
@@ -264,11 +250,17 @@ impl BlockReader {
         }
     }
 
-    /// Whether a read that is late may only be waiting behind others.
-    fn may_be_crowded(&self, progress: &Progress) -> bool {
-        let mut crowded = self.crowded.lock();
-        *crowded = progress.last().max(*crowded);
-        crowded.is_some_and(|at| at.elapsed() < LONGEST_STANDSTILL)
+    /// Takes a step of `hedge`, and notes which nodes to avoid.
+    fn decide(&self, hedge: &mut Hedge, event: Event, progress: &Progress) -> Next {
+        let decision = hedge.step(event, progress.last(), Instant::now());
+        for (holder, why) in decision.avoid {
+            match why {
+                Avoid::Slow => self.slow_holders.add(holder.node),
+                Avoid::Stuck => self.stuck_holders.add(holder.node),
+                Avoid::Failed => self.rpc.shunned.add(holder.node),
+            }
+        }
+        decision.next
     }
 
     /// Reads parts of several supernodes. The iterator decodes them lazily, in the order given, on any thread.
@@ -282,10 +274,12 @@ impl BlockReader {
         let is_stuck = |node| self.rpc.shunned.contains(node) || self.stuck_holders.contains(node);
         let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided, is_stuck);
         let mut gatherings: Vec<_> = shares.into_iter().map(begin).collect();
-        let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
-        let (began, mut insists_until) = (timer.began, None);
+        let (mut calls, began) = (FuturesUnordered::new(), Instant::now());
+        let hedge = &mut Hedge::new(purpose, began);
         while !gatherings.iter().all(Gathering::is_complete) {
-            for (holder, asked) in next_requests(&mut gatherings, purpose.runs_in_a_request()) {
+            let requests = next_requests(&mut gatherings, purpose.runs_in_a_request());
+            self.decide(hedge, Event::Asked(&Vec::from_iter(requests.iter().map(|(holder, _)| *holder))), progress);
+            for (holder, asked) in requests {
                 let spans = asked.iter().map(|it| it.span).collect();
                 let is_peer = asked.iter().any(|it| gatherings[it.share].is_peer(it.source));
                 calls.push(async move {
@@ -305,66 +299,36 @@ impl BlockReader {
                     };
                     (holder, asked, reply)
                 });
-                timer.asked(holder);
             }
-            timer.note_if_few_are_awaited();
-            match timeout_at(timer.since + purpose.hedge_after(timer.usual), calls.next()).await {
-                Ok(Some((holder, asked, Ok(mut spans)))) if spans.places.len() == asked.len() => {
-                    timer.heard(holder);
+            let next = match timeout_at(hedge.deadline(), calls.next()).await {
+                Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
                     progress.note();
-                    // A failed disk's good fragments are of use, but its lack of one proves no loss.
-                    let in_doubt: Vec<_> = match spans.has_failed {
-                        true => asked.iter().collect(),
-                        false => spans.unread.drain(..).filter_map(|index| asked.get(index as usize)).collect(),
-                    };
-                    let fragments = asked.iter().zip(spans.into_fragments());
-                    fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
-                    in_doubt.iter().for_each(|it| gatherings[it.share].fail_to_read(it.source, it.block));
+                    take_reply(&mut gatherings, &asked, spans);
+                    self.decide(hedge, Event::Answered(holder), progress)
                 }
                 Ok(Some((holder, asked, failure))) => {
-                    timer.forget(holder);
-                    let is_only_busy = matches!(
-                        (purpose, failure),
-                        (Purpose::Client(..), Err(Fault::NotNow(_) | Fault::Queued { .. }))
-                    );
-                    if is_only_busy { &self.slow_holders } else { &self.rpc.shunned }.add(holder.node);
                     asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
+                    let is_only_busy = matches!(failure, Err(Fault::NotNow(_) | Fault::Queued { .. }));
+                    self.decide(hedge, Event::Failed { holder, is_only_busy }, progress)
                 }
-                Ok(None) => {
-                    let invested = progress.last().map_or(Duration::ZERO, |at| at - began).min(LONGEST_INSISTENCE);
-                    let has_time = Instant::now() + ASK_EVERY < *insists_until.get_or_insert(Instant::now() + invested);
-                    if purpose.is_background() || !has_time || !ask_again(&mut gatherings) {
-                        break;
-                    }
-                    sleep(ASK_EVERY).await;
-                }
-                // Most holders are slow, and at work. More requests would only lengthen the queues.
-                Err(_) if !purpose.is_background() && timer.usual.is_none() && progress.last() > Some(timer.since) => {
-                    timer.since = Instant::now();
-                }
+                Ok(None) => self.decide(hedge, Event::NobodyIsLeft, progress),
                 Err(_) => {
-                    // Decoding a piece moves nine times its bytes. On full links, each such hedge would cause the next.
-                    if !purpose.is_background()
-                        && gatherings.iter().any(Gathering::awaits_a_piece)
-                        && self.may_be_crowded(progress)
-                    {
-                        if progress.last().map_or(began, |last| last.max(began)).elapsed() < LONGEST_WAIT {
-                            timer.since = Instant::now();
-                            continue;
-                        }
-                        timer.awaited.keys().for_each(|holder| self.stuck_holders.add(holder.node));
-                    }
+                    let awaits_a_piece = gatherings.iter().any(Gathering::awaits_a_piece);
+                    self.decide(hedge, Event::Late { awaits_a_piece, crowded: &mut self.crowded.lock() }, progress)
+                }
+            };
+            match next {
+                Next::GoOn => {}
+                Next::AskOthers => {
                     gridvault_protocol::mark("a hedged read");
-                    if purpose.is_background() {
-                        timer.awaited.keys().for_each(|holder| self.rpc.shunned.add(holder.node));
-                    }
-                    timer.expire();
                     gatherings.iter_mut().for_each(Gathering::mark_overdue);
                 }
+                Next::AskAgain if ask_again(&mut gatherings) => sleep(ASK_EVERY).await,
+                Next::AskAgain | Next::GiveUp => break,
             }
         }
         drop(calls);
-        timer.overdue.keys().for_each(|holder| self.slow_holders.add(holder.node));
+        self.decide(hedge, Event::Ended, progress);
         join_all(gatherings.iter().map(|it| self.report_corruption(it, purpose))).await;
         gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten()
     }
@@ -418,56 +382,13 @@ fn ask_again(gatherings: &mut [Gathering]) -> bool {
     gatherings.iter_mut().map(Gathering::ask_again).fold(false, |any, this| any | this)
 }
 
-/// Times the holders, to decide when to hedge: which have yet to answer, and how long the others took.
-struct HedgeTimer {
-    began: Instant,
-    /// When the last request was sent, or the timer last expired.
-    since: Instant,
-    /// The number of each holder's requests that are unanswered.
-    awaited: BTreeMap<Holder, usize>,
-    overdue: BTreeMap<Holder, usize>,
-    answers: usize,
-    /// How long two thirds of the holders took to answer. If three of nine are frozen, no more than that will answer.
-    usual: Option<Duration>,
-}
-
-impl HedgeTimer {
-    fn new() -> Self {
-        let (now, none) = (Instant::now(), BTreeMap::new());
-        Self { began: now, since: now, awaited: none.clone(), overdue: none, answers: 0, usual: None }
-    }
-
-    fn asked(&mut self, holder: Holder) {
-        *self.awaited.entry(holder).or_default() += 1;
-        self.since = Instant::now();
-    }
-
-    /// Notes the end of a request, and returns whether it was the holder's last.
-    fn forget(&mut self, holder: Holder) -> bool {
-        let open = if self.overdue.contains_key(&holder) { &mut self.overdue } else { &mut self.awaited };
-        let left = open.remove(&holder).unwrap_or(0).saturating_sub(1);
-        open.extend((left > 0).then_some((holder, left)));
-        left == 0
-    }
-
-    fn heard(&mut self, holder: Holder) {
-        self.answers += usize::from(self.forget(holder));
-        if self.answers >= 2 * self.awaited.len() {
-            self.usual.get_or_insert(self.began.elapsed());
-        }
-    }
-
-    /// A read of striped blocks may ask so few holders that all of them are frozen.
-    fn note_if_few_are_awaited(&mut self) {
-        if self.overdue.is_empty() && self.awaited.len() <= SLOTS - QUORUM {
-            self.usual.get_or_insert(self.began.elapsed());
-        }
-    }
-
-    fn expire(&mut self) {
-        for (holder, requests) in std::mem::take(&mut self.awaited) {
-            *self.overdue.entry(holder).or_default() += requests;
-        }
-        self.since = Instant::now();
-    }
+fn take_reply(gatherings: &mut [Gathering], asked: &[Fragment], mut spans: FragmentsRead) {
+    // A failed disk's good fragments are of use, but its lack of one proves no loss.
+    let in_doubt: Vec<_> = match spans.has_failed {
+        true => asked.iter().collect(),
+        false => spans.unread.drain(..).filter_map(|index| asked.get(index as usize)).collect(),
+    };
+    let fragments = asked.iter().zip(spans.into_fragments());
+    fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+    in_doubt.iter().for_each(|it| gatherings[it.share].fail_to_read(it.source, it.block));
 }
