@@ -4,17 +4,21 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use gridvault_api::Root;
-use gridvault_block::{Address, Compressed, Salt, Subtree};
+use gridvault_block::{Address, Salt};
 
 use crate::{
     Client, Error, Result,
-    get::fetch::{read, wanted},
+    get::{
+        fetch::read,
+        leaves::listed_ids,
+        walk::{Step, TreeWalk, ranges_over},
+    },
     sealer::{LeafId, Made, Payload},
     session::Session,
-    tree::{Child, Part, is_of_a_stream, split_list},
+    tree::{Child, Part},
 };
 
-const POINTERS_AT_ONCE: usize = 256;
+const LISTS_AT_ONCE: usize = 256;
 
 impl Client {
     /// Returns the fewest subtrees that hold `ranges`, in order. Only a leaf may extend beyond the ranges. Leaves are
@@ -23,36 +27,15 @@ impl Client {
     /// The ranges must be sorted, with gaps between them.
     pub async fn subtrees_for_ranges(&self, root: &Root, ranges: &[Range<u64>]) -> Result<Vec<Part>> {
         self.unseal(root)?;
-        let session = Session::leaving_packed(self);
-        let first_after = |offset| ranges.get(ranges.partition_point(|range| range.end <= offset));
-        let top = Part::top(root);
-        let (mut parts, mut unread) = (Vec::new(), vec![top]);
-        unread.retain(|_| first_after(0).is_some_and(|range| range.start < root.bytes));
-        while !unread.is_empty() {
-            let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-            for (pointer, block) in pointers.iter().zip(read(&session, root.salt, &wanted(&pointers)).await?) {
-                let children = match *pointer == top {
-                    // It has been verified, and not as a plain block, so it is a packed leaf.
-                    true if block.address(root.salt).hash() != root.address.hash() => {
-                        let subtree = Subtree::of_block(&Compressed::packed(block.data), &block.children);
-                        let subtree = subtree.ok().filter(|it| it.bytes == root.bytes).ok_or(Error::NotAStream)?;
-                        vec![Part { child: Child { subtree, ..top.child }, ..top }]
-                    }
-                    true if !is_of_a_stream(&block) => return Err(Error::NotAStream),
-                    true if block.children.is_empty() && block.data.len() as u64 == root.bytes => {
-                        let subtree = Subtree::leaf(root.bytes);
-                        vec![Part { child: Child { subtree, ..top.child }, ..top }]
-                    }
-                    _ => pointer.children(&block)?,
-                };
-                for part in children {
-                    let Some(range) = first_after(part.offset).filter(|range| part.overlaps(range)) else { continue };
-                    let is_whole = part.is_leaf() || (range.start <= part.offset && part.range().end <= range.end);
-                    if is_whole { &mut parts } else { &mut unread }.push(part);
-                }
-            }
+        let (session, mut walk, mut parts) = (Session::leaving_packed(self), TreeWalk::of(root), Vec::new());
+        let choose = |part: &Part| match ranges_over(ranges, part) {
+            [range] if range.start <= part.offset && part.range().end <= range.end => Step::Take,
+            over => Step::to_leaves(part, over.iter().any(|range| !range.is_empty())),
+        };
+        let is_wanted = !ranges_over(ranges, &Part::top(root)).is_empty();
+        while is_wanted && let Some(visits) = walk.next(&session, choose).await? {
+            parts.extend(visits.into_iter().filter(|it| it.block.is_none() || it.part.is_leaf()).map(|it| it.part));
         }
-        parts.sort_by_key(|part| part.offset);
         Ok(parts)
     }
 }
@@ -73,24 +56,23 @@ pub(crate) async fn leaves_within(
     root: &Root,
     range: Range<u64>,
     max_leaves: usize,
-    mut max_pointers: usize,
+    max_pointers: usize,
 ) -> Result<Vec<Part>> {
-    let (mut unread, mut leaves) = (session.client.subtrees_for_ranges(root, &[range]).await?, Vec::new());
-    loop {
-        leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
-        if leaves.len() + unread.len() > max_leaves {
+    session.client.unseal(root)?;
+    let (session, mut walk, mut leaves) = (Session::leaving_packed(&session.client), TreeWalk::of(root), Vec::new());
+    let (mut leaf_count, mut pointer_count) = (0, 0);
+    while Part::top(root).overlaps(&range) {
+        let choose = |part: &Part| {
+            *(if part.is_leaf() { &mut leaf_count } else { &mut pointer_count }) += usize::from(part.overlaps(&range));
+            Step::to_leaves(part, part.overlaps(&range))
+        };
+        let Some(visits) = walk.next(&session, choose).await? else { break };
+        leaves.extend(visits.into_iter().map(|visit| visit.part).filter(Part::is_leaf));
+        if leaf_count > max_leaves || pointer_count > max_pointers {
             return Err(Error::NotAStream);
         }
-        let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-        if pointers.is_empty() {
-            leaves.sort_by_key(|leaf| leaf.offset);
-            return Ok(leaves);
-        }
-        max_pointers = max_pointers.checked_sub(pointers.len()).ok_or(Error::NotAStream)?;
-        for (pointer, block) in pointers.iter().zip(read(session, root.salt, &wanted(&pointers)).await?) {
-            unread.extend(pointer.children(&block)?);
-        }
     }
+    Ok(leaves)
 }
 
 /// The data of `list`, unless one of its `leaves` is lost, or they give another list.
@@ -115,7 +97,7 @@ pub(crate) async fn remake_list(
 /// The ids in each of `lists`. The session must leave packed leaves as they are.
 pub(crate) async fn read_lists(session: &Session, salt: Salt, lists: &[Child]) -> Result<Vec<Vec<Option<LeafId>>>> {
     let (packer, mut all) = (session.client.packer(salt), Vec::new());
-    for lists in lists.chunks(POINTERS_AT_ONCE) {
+    for lists in lists.chunks(LISTS_AT_ONCE) {
         for list in read(session, salt, &Vec::from_iter(lists.iter().map(|list| (list.address, None)))).await? {
             let ids = packer.open_list(&list.data).map_err(|bad| Error::Broken(format!("a list {bad}")))?;
             all.push(ids.into_iter().map(|id| id.map(LeafId)).collect());
@@ -124,22 +106,12 @@ pub(crate) async fn read_lists(session: &Session, salt: Salt, lists: &[Child]) -
     Ok(all)
 }
 
-/// The ids of most of the sealed leaves in `range`, by their addresses.
+/// The ids that the version lists for the leaves in `range` and beside it, by their addresses.
 pub(crate) async fn ids_in(client: &Client, root: &Root, range: Range<u64>) -> Result<BTreeMap<Address, LeafId>> {
-    let (session, mut ids) = (Session::leaving_packed(client), BTreeMap::new());
-    let mut unread = client.subtrees_for_ranges(root, &[range]).await?;
-    unread.retain(|part| !part.is_leaf());
-    while !unread.is_empty() {
-        let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-        let blocks = read(&session, root.salt, &wanted(&pointers)).await?;
-        for (pointer, block) in pointers.iter().zip(&blocks) {
-            unread.extend(pointer.children(block)?.into_iter().filter(|part| !part.is_leaf()));
-        }
-        let (lists, parents): (Vec<_>, Vec<_>) =
-            blocks.iter().filter_map(|it| Some((split_list(&it.children).1?, it))).unzip();
-        for (list, parent) in read_lists(&session, root.salt, &lists).await?.into_iter().zip(parents) {
-            ids.extend(parent.children.iter().zip(list).filter_map(|(leaf, id)| Some((leaf.address, id?))));
-        }
+    client.unseal(root)?;
+    let (session, mut walk, mut ids) = (Session::leaving_packed(client), TreeWalk::of(root), BTreeMap::new());
+    while let Some(visits) = walk.next(&session, |part| Step::to_pointers(part, || part.overlaps(&range))).await? {
+        ids.extend(listed_ids(&session, root.salt, &visits).await?);
     }
     Ok(ids)
 }

@@ -80,6 +80,10 @@ impl Hits {
         self.0.extend(blocks);
     }
 
+    pub fn has(&self, address: Address) -> bool {
+        self.0.contains_key(&address)
+    }
+
     pub fn misses(&self, wanted: &[Wanted]) -> Vec<Wanted> {
         wanted.iter().copied().filter(|(address, _)| !self.0.contains_key(address)).collect()
     }

@@ -1,9 +1,6 @@
 //! Fetching blocks from a gateway, and verifying them against their addresses (R2).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -16,15 +13,15 @@ use super::packed::{Blocks, Opener, bases_of, is_delta};
 use crate::{
     Error, Result,
     gateways::Turn,
+    pacing::Pacing,
     session::Session,
     tree::{Part, not_as_described},
 };
 
 /// A corrupt block is blamed on the gateway or the network path, until this many replies have been corrupt.
 const MAX_WRONG_REPLIES: usize = 3;
-/// Leaves that are fetched together hold at most this many times their size, with their bases. Any that need more are
-/// fetched one by one.
-const MAX_GROWTH_BY_BASES: u64 = 6;
+/// The blocks that are fetched together take about so many times the size of a full batch at most.
+pub(super) const MAX_GROWTH_BY_BASES: u64 = 4;
 
 /// The address of a block to read, and its expected size if that is known.
 ///
@@ -46,114 +43,103 @@ pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wante
 pub(crate) struct Fetched {
     turn: Turn,
     blocks: Blocks,
+    /// So many of the wanted blocks, from the first, have all that they need here.
+    pub count: usize,
 }
 
 /// Blocks that are being decompressed and hashed.
 pub(crate) struct Checking {
     turn: Turn,
-    /// `None` for a delta whose bases have not all been fetched.
-    outcome: BoxFuture<'static, Result<Vec<Option<Block>>>>,
+    outcome: BoxFuture<'static, Result<Vec<Block>>>,
 }
 
 /// Fetches and verifies the wanted blocks, and returns them in order. A packed leaf comes as a plain one of its content.
 pub(crate) async fn read(session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
-    fetch(session, wanted).await?.check(session, salt, wanted).or_read_again(session, salt, wanted).await
+    read_after(0, session, salt, wanted).await
 }
 
-/// Fetches the wanted blocks, and the bases of the deltas among them.
-pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
-    fetch_given(session, wanted, &[]).await
-}
-
-/// Like [`fetch`], given `groups` of deltas that have been fetched already. Their bases are asked for in their place.
-pub(super) async fn fetch_given(session: &Session, wanted: &[Wanted], groups: &[Arc<Blocks>]) -> Result<Fetched> {
-    let mut bytes = total_bytes(wanted);
-    let most_bytes = if wanted.len() == 1 { u64::MAX } else { bytes.saturating_mul(MAX_GROWTH_BY_BASES) };
-    let (mut given, mut unread) = (Vec::new(), Vec::new());
-    for leaf in wanted {
-        let Some(group) = groups.iter().find(|group| group.contains_key(&leaf.0)) else {
-            unread.push(*leaf);
-            continue;
-        };
-        given.push((leaf.0, group[&leaf.0].clone()));
-        for base in bases_of(leaf.0, group).unwrap_or_default() {
-            if let Some(delta) = group.get(&base.address) {
-                given.push((base.address, delta.clone()));
-            } else {
-                bytes = bytes.saturating_add(base.subtree.bytes);
-                unread.extend((bytes <= most_bytes).then(|| wanted_base(&base)));
+/// After a corrupt reply, it fails over to another gateway.
+async fn read_after(mut wrong_replies: usize, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
+    let mut blocks = Vec::with_capacity(wanted.len());
+    while let rest @ [_, ..] = &wanted[blocks.len()..] {
+        let fetched = fetch(session, rest, Blocks::new(), total_bytes(wanted)).await?;
+        let Checking { turn, outcome } = fetched.check(session, salt, &rest[..fetched.count]);
+        match outcome.await {
+            Ok(checked) => blocks.extend(checked),
+            Err(error) if wrong_replies + 1 < MAX_WRONG_REPLIES => {
+                distrust(session, turn, &error);
+                wrong_replies += 1;
             }
+            Err(error) => return Err(error),
         }
     }
-    let mut fetched = fetch_each(session, &unread).await?;
-    fetched.blocks.extend(given);
-    with_bases(session, fetched, most_bytes, |_| true).await
+    Ok(blocks)
 }
 
-/// Fetches deltas, and the deltas among their bases as far as all fit into twice the size of their content.
-pub(super) async fn fetch_deltas(session: &Session, wanted: &[Wanted]) -> Result<Blocks> {
-    let (fetched, most_bytes) = (fetch_each(session, wanted).await?, total_bytes(wanted).saturating_mul(2));
-    Ok(with_bases(session, fetched, most_bytes, |base| base.subtree.height.has_deltas()).await?.blocks)
+fn distrust(session: &Session, turn: Turn, error: &Error) {
+    tracing::warn!(%error, "asking another gateway");
+    session.client.gateways.failed(turn);
+}
+
+/// Fetches the first of the `wanted` blocks with their bases, unless those are `given`. It takes all that fit into the room of a
+/// batch of `batch_bytes`, and at least one.
+pub(super) async fn fetch(session: &Session, wanted: &[Wanted], given: Blocks, batch_bytes: u64) -> Result<Fetched> {
+    fetch_chains(session, wanted, given, batch_bytes.saturating_mul(MAX_GROWTH_BY_BASES + 1), |_| true).await
+}
+
+/// Like [`fetch`], for deltas and the deltas among their bases. Returns those, and [`Fetched::count`].
+pub(super) async fn fetch_deltas(session: &Session, wanted: &[Wanted]) -> Result<(Blocks, usize)> {
+    let is_a_delta = |base: &Child| base.subtree.height.has_deltas();
+    let fetched = fetch_chains(session, wanted, Blocks::new(), total_bytes(wanted), is_a_delta).await?;
+    Ok((fetched.blocks, fetched.count))
 }
 
 fn total_bytes(wanted: &[Wanted]) -> u64 {
     wanted.iter().filter_map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
 }
 
-fn wanted_base(base: &Child) -> Wanted {
-    (base.address, Some(base.subtree.bytes))
-}
-
-/// Adds the bases that the fetched deltas lack, one link of all chains at a time, up to `most_bytes` in all.
-async fn with_bases(
+/// Fetches one link of all chains at a time. Whenever it holds over `most_bytes`, it gives up the later half of `wanted`.
+async fn fetch_chains(
     session: &Session,
-    mut fetched: Fetched,
+    mut wanted: &[Wanted],
+    blocks: Blocks,
     most_bytes: u64,
-    is_wanted: fn(&Child) -> bool,
+    follows: fn(&Child) -> bool,
 ) -> Result<Fetched> {
-    let deltas =
-        Vec::from_iter(fetched.blocks.iter().filter(|it| is_delta(it.1) && !session.leaves_packed).map(|it| *it.0));
+    let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks, count: 0 };
     loop {
-        let mut bytes: u64 = fetched.blocks.values().map(|block| block.compressed.bytes.len() as u64).sum();
-        let mut seen = BTreeSet::new();
-        // A delta that breaks a limit fails when it is checked.
-        let bases = deltas.iter().flat_map(|delta| bases_of(*delta, &fetched.blocks).unwrap_or_default());
-        let missing = bases.filter(|base| !fetched.blocks.contains_key(&base.address) && seen.insert(base.address));
-        let fitting = missing.filter(is_wanted).take_while(|base| {
-            bytes += base.subtree.bytes;
-            bytes <= most_bytes
-        });
-        let bases = Vec::from_iter(fitting.map(|base| wanted_base(&base)));
-        let more = fetch_each(session, &bases).await?.blocks;
-        let as_described = bases.iter().all(|(base, bytes)| more.get(base).is_some_and(|it| has_size(it, *bytes)));
-        if bases.is_empty() || !as_described {
-            return Ok(fetched);
+        let mut needed = needs(session, wanted, &fetched.blocks, follows);
+        let held_bytes: u64 = fetched.blocks.values().map(|block| block.compressed.bytes.len() as u64).sum();
+        let is_lacking = |(address, _): &Wanted| !fetched.blocks.contains_key(address);
+        if held_bytes > most_bytes && wanted.len() > 1 && needed.iter().any(is_lacking) {
+            wanted = &wanted[..wanted.len() / 2];
+            let kept = BTreeSet::from_iter(needs(session, wanted, &fetched.blocks, follows).iter().map(|it| it.0));
+            fetched.blocks.retain(|address, _| kept.contains(address));
+            continue;
         }
-        fetched.blocks.extend(more);
+        needed.retain(is_lacking);
+        let room = if wanted.len() == 1 { usize::MAX } else { (most_bytes as usize).max(1) };
+        needed.truncate(Pacing::fitting(room, needed.iter().map(|(_, bytes)| bytes.unwrap_or(0) as usize)).0);
+        // A block of the wrong size fails when it is checked, before anything is missed.
+        if needed.is_empty() || !fetched.add(session, &needed).await? {
+            return Ok(Fetched { count: wanted.len(), ..fetched });
+        }
     }
 }
 
-/// Fetches each distinct block once. Stops early at a reply that has a block of the wrong size.
-async fn fetch_each(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
-    let mut seen = BTreeSet::new();
-    let distinct: Vec<_> = wanted.iter().filter(|(address, _)| seen.insert(*address)).collect();
-    let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks: BTreeMap::new() };
-    while fetched.blocks.len() < distinct.len() {
-        let unread = &distinct[fetched.blocks.len()..];
-        let addresses: Vec<_> = unread.iter().map(|(address, _)| *address).collect();
-        fetched.turn = session.client.gateways.current().0;
-        let mut stored = read_some(session, unread).await?;
-        stored.truncate(addresses.len());
-        let as_described = unread.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
-        if as_described {
-            strip_padding(&mut stored);
+/// The distinct blocks that are `wanted` or are their bases, as far as `blocks` shows, in the order of the stream.
+fn needs(session: &Session, wanted: &[Wanted], blocks: &Blocks, follows: fn(&Child) -> bool) -> Vec<Wanted> {
+    let (mut needed, mut seen) = (Vec::new(), BTreeSet::new());
+    for &leaf in wanted {
+        if seen.insert(leaf.0) {
+            needed.push(leaf);
         }
-        fetched.blocks.extend(addresses.into_iter().zip(stored));
-        if !as_described {
-            break;
-        }
+        // A delta that breaks a limit fails when it is checked.
+        let bases = if session.leaves_packed { Vec::new() } else { bases_of(leaf.0, blocks).unwrap_or_default() };
+        let new = bases.iter().filter(|base| follows(base) && seen.insert(base.address));
+        needed.extend(new.map(|base| (base.address, Some(base.subtree.bytes))));
     }
-    Ok(fetched)
+    needed
 }
 
 /// Decompresses a reply that has padded blocks. Zstd allows one byte to be padded to a megabyte, so a batch of small
@@ -171,6 +157,26 @@ fn strip_padding(reply: &mut [StoredBlock]) {
 }
 
 impl Fetched {
+    /// Fetches distinct blocks. Returns false, and stops early, if a reply has a block of the wrong size.
+    async fn add(&mut self, session: &Session, mut unread: &[Wanted]) -> Result<bool> {
+        while !unread.is_empty() {
+            self.turn = session.client.gateways.current().0;
+            let mut stored = read_some(session, &Vec::from_iter(unread)).await?;
+            stored.truncate(unread.len());
+            let (read, rest) = unread.split_at(stored.len());
+            let as_described = read.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
+            if as_described {
+                strip_padding(&mut stored);
+            }
+            self.blocks.extend(read.iter().map(|(address, _)| *address).zip(stored));
+            if !as_described {
+                return Ok(false);
+            }
+            unread = rest;
+        }
+        Ok(true)
+    }
+
     /// Starts to decompress and verify the `wanted` blocks, on another core.
     pub fn check(&self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Checking {
         let opened = wanted.iter().filter(|_| !session.leaves_packed);
@@ -190,29 +196,12 @@ impl Fetched {
 impl Checking {
     /// Waits for the verified blocks. If any is corrupt, fails over to another gateway and fetches them again.
     pub async fn or_read_again(self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
-        let mut blocks = Vec::with_capacity(wanted.len());
-        for (mut block, alone) in self.or_check_again(session, salt, wanted).await?.into_iter().zip(wanted.chunks(1)) {
-            if block.is_none() {
-                let checking = fetch(session, alone).await?.check(session, salt, alone);
-                block = checking.or_check_again(session, salt, alone).await?.pop().flatten();
+        match self.outcome.await {
+            Err(error) => {
+                distrust(session, self.turn, &error);
+                read_after(1, session, salt, wanted).await
             }
-            blocks.push(block.ok_or_else(|| not_as_described(alone[0].0))?);
-        }
-        Ok(blocks)
-    }
-
-    async fn or_check_again(mut self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Option<Block>>> {
-        let mut wrong_replies = 0;
-        loop {
-            match self.outcome.await {
-                Err(error) if wrong_replies + 1 < MAX_WRONG_REPLIES => {
-                    tracing::warn!(%error, "asking another gateway");
-                    session.client.gateways.failed(self.turn);
-                    wrong_replies += 1;
-                    self = fetch(session, wanted).await?.check(session, salt, wanted);
-                }
-                outcome => return outcome,
-            }
+            checked => checked,
         }
     }
 }
@@ -256,26 +245,23 @@ pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<V
 }
 
 /// Decompresses and verifies blocks, and `opens` the packed ones. A repeated block is decompressed only once.
-fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks) -> Result<Vec<Option<Block>>> {
+fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks) -> Result<Vec<Block>> {
     let (mut checked, mut opener) =
         (BTreeMap::<Address, Block>::new(), Opener { packer, blocks, contents: BTreeMap::new() });
     let check = |&(address, bytes): &Wanted| {
         let block =
             blocks.get(&address).filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
         if let Some(block) = checked.get(&address) {
-            return Ok(Some(block.clone()));
+            return Ok(block.clone());
         }
         let must_be_sealed = packer.secret.is_some() && block.compressed.data_bytes > 0;
         let block = if opens && (block.compressed.codec == Codec::Packed || must_be_sealed) {
-            if bases_of(address, blocks)?.iter().any(|base| !blocks.contains_key(&base.address)) && wanted.len() > 1 {
-                return Ok(None);
-            }
             Block::leaf(opener.open(address)?)
         } else {
             block.clone().verify(packer.salt, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block()
         };
         checked.insert(address, block.clone());
-        Ok(Some(block))
+        Ok(block)
     };
     wanted.iter().map(check).collect()
 }

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    mem::take,
     ops::Range,
 };
 
@@ -13,12 +12,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::Root;
 use gridvault_block::Address;
 
-use super::{BATCHES, TreeReader, fetch::wanted};
-use crate::{
-    Client, Error, Result,
-    session::Session,
-    tree::{Part, is_of_a_stream},
+use super::{
+    TreeReader,
+    fetch::wanted,
+    restore::BATCHES,
+    walk::{Step, Visit},
 };
+use crate::{Client, Error, Result, session::Session, tree::Part};
 
 const BLOCKS_IN_BATCH: usize = 128;
 
@@ -32,13 +32,13 @@ impl Client {
 impl TreeReader {
     /// Returns `range` of the stream, clipped to its length. The caller must bound the range.
     pub async fn get_in_memory(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        match self.read_level_by_level(range.clone()).await {
+        match self.read_each_subtree_once(range.clone()).await {
             Err(Error::Broken(_)) if self.substitutes.is_some() => self.get(range).read_to_end().await,
             read => read,
         }
     }
 
-    async fn read_level_by_level(&self, range: Range<u64>) -> Result<Vec<u8>> {
+    async fn read_each_subtree_once(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let Self { client, top, salt, cache, .. } = self;
         let client = client.as_ref().map_err(Clone::clone)?;
         let range = range.start.min(top.range().end)..range.end.min(top.range().end);
@@ -48,31 +48,24 @@ impl TreeReader {
         let session = &Session::new(client);
         // The first call also discovers the grid's other gateways.
         session.salt().await?;
-        let block = cache.read(session, *salt, &wanted([top])).await?.swap_remove(0);
-        if !is_of_a_stream(&block) {
-            return Err(Error::NotAStream);
-        }
-        if block.children.is_empty() {
-            return Ok(top.data_within(&block, &range)?.into());
-        }
-
-        let mut plan = Plan { range: range.clone(), ..Plan::default() };
-        plan.add(top.children(&block)?);
+        let (mut walk, mut plan) = (self.walk(), Plan { range: range.clone(), ..Plan::default() });
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        while !plan.unread.is_empty() {
-            let level: Vec<_> = take(&mut plan.unread).chunks(BLOCKS_IN_BATCH).map(<[Part]>::to_vec).collect();
+        while let Some(visits) = walk.next(session, |part| plan.choose(part)).await? {
+            if let [Visit { part, block: Some(only) }] = &visits[..]
+                && part.is_leaf()
+            {
+                return Ok(part.data_within(only, &range)?.into());
+            }
+            let leaves = Vec::from_iter(visits.into_iter().map(|visit| visit.part).filter(Part::is_leaf));
             let read_batch = |parts: Vec<Part>| async move {
                 cache.read(session, *salt, &wanted(&parts)).await.map(|blocks| parts.into_iter().zip(blocks))
             };
-            let mut batches = stream::iter(level).map(read_batch).buffered(BATCHES);
+            let batches = Vec::from_iter(leaves.chunks(BLOCKS_IN_BATCH).map(<[Part]>::to_vec));
+            let mut batches = stream::iter(batches).map(read_batch).buffered(BATCHES);
             while let Some(batch) = batches.try_next().await? {
                 for (part, block) in batch {
-                    if part.is_leaf() {
-                        let data = part.data_within(&block, &range)?;
-                        bytes[part.offset.saturating_sub(range.start) as usize..][..data.len()].copy_from_slice(&data);
-                    } else {
-                        plan.add(part.children(&block)?);
-                    }
+                    let data = part.data_within(&block, &range)?;
+                    bytes[part.offset.saturating_sub(range.start) as usize..][..data.len()].copy_from_slice(&data);
                 }
             }
         }
@@ -87,7 +80,6 @@ impl TreeReader {
 #[derive(Default)]
 struct Plan {
     range: Range<u64>,
-    unread: Vec<Part>,
     /// The place at which each subtree is read. It is noted with its description, so that each description is checked.
     originals: BTreeMap<(Address, u8, u64), usize>,
     repeats: Vec<Repeat>,
@@ -100,21 +92,19 @@ struct Repeat {
 }
 
 impl Plan {
-    fn add(&mut self, parts: Vec<Part>) {
-        for part in parts.into_iter().filter(|part| part.overlaps(&self.range)) {
-            let (height, bytes) = (part.child.subtree.height, part.child.subtree.bytes);
-            if part.offset >= self.range.start && part.range().end <= self.range.end {
-                let place = (part.offset - self.range.start) as usize;
-                match self.originals.entry((part.child.address, height.0, bytes)) {
-                    Entry::Vacant(original) => _ = original.insert(place),
-                    Entry::Occupied(original) => {
-                        let original = *original.get()..original.get() + bytes as usize;
-                        self.repeats.push(Repeat { height: height.level(), original, place });
-                        continue;
-                    }
+    fn choose(&mut self, part: &Part) -> Step {
+        let (height, bytes) = (part.child.subtree.height, part.child.subtree.bytes);
+        if part.offset >= self.range.start && part.range().end <= self.range.end {
+            let place = (part.offset - self.range.start) as usize;
+            match self.originals.entry((part.child.address, height.0, bytes)) {
+                Entry::Vacant(original) => _ = original.insert(place),
+                Entry::Occupied(original) => {
+                    let original = *original.get()..original.get() + bytes as usize;
+                    self.repeats.push(Repeat { height: height.level(), original, place });
+                    return Step::Skip;
                 }
             }
-            self.unread.push(part);
         }
+        Step::to_leaves(part, part.overlaps(&self.range))
     }
 }

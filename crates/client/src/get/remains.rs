@@ -6,10 +6,8 @@ use std::{collections::BTreeSet, ops::Range};
 use gridvault_api::Root;
 use gridvault_block::Child;
 
-use super::fetch::read;
+use super::walk::{Step, TreeWalk, Visit, ranges_over};
 use crate::{Client, Part, Result, session::Session};
-
-const BLOCKS_AT_ONCE: usize = 128;
 
 /// What the versions of a series show, as far as they have been added. It takes some 20 bytes for each distinct leaf.
 #[derive(Default)]
@@ -24,33 +22,29 @@ impl Shown {
     /// Adds a version, whose stream has `dead` ranges that are no part of its content. Returns whether it needs only bytes
     /// that it or an earlier version shows. This reads pointer blocks and deltas, and needs no secret.
     pub async fn add(&mut self, client: &Client, root: &Root, dead: &[Range<u64>]) -> Result<bool> {
-        let (session, top) = (Session::leaving_packed(client), Part::top(root));
-        let is_partly_dead = |part: &Part| {
-            dead.get(dead.partition_point(|range| range.end <= part.offset)).is_some_and(|range| part.overlaps(range))
-        };
-        let (mut unread, mut pointers, mut shows_all) = (vec![top], BTreeSet::new(), true);
-        while !unread.is_empty() {
-            let group = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));
-            let wanted = Vec::from_iter(group.iter().map(|part| (part.child.address, None)));
-            for (part, block) in group.into_iter().zip(read(&session, root.salt, &wanted).await?) {
-                // A delta, or the only leaf of a stream.
-                if part.is_leaf() || block.children.is_empty() {
-                    let has_shown_bases = block.children.iter().all(|base| self.blocks.contains(&name(base)));
-                    let is_shown = has_shown_bases && !is_partly_dead(&part);
-                    self.blocks.extend(is_shown.then(|| name(&part.child)));
-                    self.burdened.extend((!has_shown_bases).then(|| name(&part.child)));
-                    shows_all &= is_shown;
-                    continue;
+        let (session, mut walk) = (Session::leaving_packed(client), TreeWalk::of(root));
+        let is_partly_dead = |part: &Part| !ranges_over(dead, part).is_empty();
+        let (mut pointers, mut shows_all) = (BTreeSet::new(), true);
+        loop {
+            let choose = |part: &Part| {
+                match name(&part.child) {
+                    known if self.blocks.contains(&known) => {}
+                    pointer if !part.is_leaf() => return Step::to_pointers(part, || pointers.insert(pointer)),
+                    leaf if self.burdened.contains(&leaf) || is_partly_dead(part) => shows_all = false,
+                    _ if part.child.subtree.height.has_deltas() => return Step::Enter,
+                    leaf => _ = self.blocks.insert(leaf),
                 }
-                for part in part.children(&block)? {
-                    match name(&part.child) {
-                        known if self.blocks.contains(&known) => {}
-                        pointer if !part.is_leaf() => unread.extend(pointers.insert(pointer).then_some(part)),
-                        leaf if self.burdened.contains(&leaf) || is_partly_dead(&part) => shows_all = false,
-                        _ if part.child.subtree.height.has_deltas() => unread.push(part),
-                        leaf => _ = self.blocks.insert(leaf),
-                    }
-                }
+                Step::Skip
+            };
+            let Some(visits) = walk.next(&session, choose).await? else { break };
+            // A delta, or the only leaf of a stream.
+            for Visit { part, block } in visits.into_iter().filter(|visit| visit.part.is_leaf()) {
+                let has_shown_bases =
+                    block.iter().flat_map(|it| &it.children).all(|it| self.blocks.contains(&name(it)));
+                let is_shown = has_shown_bases && !is_partly_dead(&part);
+                self.blocks.extend(is_shown.then(|| name(&part.child)));
+                self.burdened.extend((!has_shown_bases).then(|| name(&part.child)));
+                shows_all &= is_shown;
             }
         }
         if shows_all {

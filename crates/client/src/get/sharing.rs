@@ -2,18 +2,22 @@
 
 use std::ops::Range;
 
-use super::{TreeReader, fetch::wanted};
+use super::{
+    TreeReader,
+    walk::{Step, TreeWalk, Visit},
+};
 use crate::{Error, Part, Result, session::Session};
 
 impl TreeReader {
     /// Whether `range` of this stream lies in the very leaves that `other` has from `other_start` on, at the same places in
     /// them. If not, the bytes may be equal all the same.
     pub async fn shares(&self, range: Range<u64>, other: &Self, other_start: u64) -> Result<bool> {
-        let (mut offset, mut own_leaves, mut other_leaves) = (range.start, Vec::new(), Vec::new());
+        let other_range = other_start..other_start + (range.end - range.start);
+        let (mut ours, mut others) = (Cursor::new(self, range.clone())?, Cursor::new(other, other_range)?);
+        let mut offset = range.start;
         while offset < range.end {
-            let other_offset = other_start + (offset - range.start);
-            let own = self.leaf_at(offset, &mut own_leaves).await?;
-            let theirs = other.leaf_at(other_offset, &mut other_leaves).await?;
+            let (own, theirs, other_offset) =
+                (ours.next().await?, others.next().await?, other_start + (offset - range.start));
             if (own.child.address, offset - own.offset) != (theirs.child.address, other_offset - theirs.offset) {
                 return Ok(false);
             }
@@ -21,25 +25,29 @@ impl TreeReader {
         }
         Ok(true)
     }
+}
 
-    /// `siblings` keeps the parts beside the leaf from one call to the next.
-    async fn leaf_at(&self, offset: u64, siblings: &mut Vec<Part>) -> Result<Part> {
-        let among = |parts: &[Part]| parts.iter().find(|part| part.range().contains(&offset)).copied();
-        if let Some(leaf) = among(siblings).filter(Part::is_leaf) {
-            return Ok(leaf);
-        }
-        let (session, mut part) = (Session::new(&self.client.clone()?), self.top);
+/// The leaves of a range, one at a time.
+struct Cursor {
+    session: Session,
+    walk: TreeWalk,
+    range: Range<u64>,
+    visits: std::vec::IntoIter<Visit>,
+}
+
+impl Cursor {
+    fn new(reader: &TreeReader, range: Range<u64>) -> Result<Self> {
+        let session = Session::new(reader.client.as_ref().map_err(Clone::clone)?);
+        Ok(Self { session, walk: reader.walk(), range, visits: Vec::new().into_iter() })
+    }
+
+    async fn next(&mut self) -> Result<Part> {
         loop {
-            let block = self.cache.read(&session, self.salt, &wanted([&part])).await?.swap_remove(0);
-            // Only the top's block tells whether the top is a leaf.
-            if part == self.top && block.children.is_empty() {
-                return Ok(part);
+            if let Some(leaf) = self.visits.find(|visit| visit.part.is_leaf()) {
+                return Ok(leaf.part);
             }
-            *siblings = part.children(&block)?;
-            part = among(siblings).ok_or(Error::NotAStream)?;
-            if part.is_leaf() {
-                return Ok(part);
-            }
+            let choose = |part: &Part| Step::to_leaves(part, part.overlaps(&self.range));
+            self.visits = self.walk.next(&self.session, choose).await?.ok_or(Error::NotAStream)?.into_iter();
         }
     }
 }

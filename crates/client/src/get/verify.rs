@@ -10,48 +10,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{self as api, Gateway, MAX_ADDRESSES, Root};
 use gridvault_block::{Address, Child, Subtree};
 use gridvault_seal::BadSeal;
-use parking_lot::Mutex;
 
-use super::{TreeReader, cut_short, fetch::read};
-use crate::{Client, Error, Part, Progress, Result, session::Session};
+use super::{
+    TreeReader, cut_short,
+    fetch::read,
+    visited::Visited,
+    walk::{Step, TreeWalk},
+};
+use crate::{Client, Error, Part, Progress, Result, session::Session, tree::split_list};
 
 const BLOCKS_AT_ONCE: usize = 32;
 const CHECKS_AT_ONCE: usize = 32;
-/// About 5 MiB. Of more leaves the largest are remembered, since those cost most to read again.
-const MAX_REMEMBERED_LEAVES: usize = 1 << 16;
-
-/// The blocks that a walk has come to. A few that share their children can form more paths than could ever be walked.
-#[derive(Default)]
-pub(super) struct Visited(Mutex<Seen>);
-
-/// A block is noted with its description, so that each description of it is checked.
-#[derive(Default)]
-struct Seen {
-    pointers: BTreeSet<(u64, u8, Address)>,
-    leaves: BTreeSet<(u64, Address)>,
-    repeated_bytes: u64,
-}
-
-impl Visited {
-    /// Notes a block, and returns whether it has yet to be read.
-    pub fn is_first(&self, Child { address, subtree }: Child) -> bool {
-        let seen = &mut *self.0.lock();
-        let is_first = match subtree.height {
-            height if height.is_leaf() => seen.leaves.insert((subtree.bytes, address)),
-            height => seen.pointers.insert((subtree.bytes, height.0, address)),
-        };
-        if seen.leaves.len() > MAX_REMEMBERED_LEAVES {
-            seen.leaves.pop_first();
-        }
-        seen.repeated_bytes = seen.repeated_bytes.saturating_add(if is_first { 0 } else { subtree.bytes });
-        is_first
-    }
-
-    /// The bytes under the blocks that have been left out since the last call.
-    fn take_repeated_bytes(&self) -> u64 {
-        std::mem::take(&mut self.0.lock().repeated_bytes)
-    }
-}
 
 /// What the grid says of a tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,16 +128,16 @@ impl Client {
     /// Whether some list of the leaves under `root` cannot be read. This reads no leaf, and needs no secret.
     pub async fn lacks_a_list(&self, root: &Root) -> Result<bool> {
         let (session, visited) = (Session::leaving_packed(self), Visited::default());
-        let may_have_lists = root.facts.seal.is_some() || root.facts.has_deltas;
-        let mut unread = Vec::from_iter(may_have_lists.then(|| Part::top(root).child));
-        let read_all = async |blocks: &[Child]| {
-            read(&session, root.salt, &Vec::from_iter(blocks.iter().map(|block| (block.address, None)))).await
-        };
-        while !unread.is_empty() {
-            let pointers = read_all(&unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE))).await?;
-            let children = || pointers.iter().flat_map(|pointer| &pointer.children).copied();
-            unread.extend(children().filter(|it| !it.subtree.height.is_leaf() && visited.is_first(*it)));
-            match read_all(&Vec::from_iter(children().filter(|it| it.subtree == Subtree::LIST))).await {
+        let (mut walk, may_have_lists) = (TreeWalk::of(root), root.facts.seal.is_some() || root.facts.has_deltas);
+        let choose = |part: &Part| Step::to_pointers(part, || visited.is_first(part.child));
+        while may_have_lists
+            && let Some(visits) = match walk.next(&session, choose).await {
+                Err(Error::NotAStream) => None,
+                visits => visits?,
+            }
+        {
+            let lists = visits.iter().filter_map(|visit| split_list(&visit.block.as_ref()?.children).1);
+            match read(&session, root.salt, &Vec::from_iter(lists.map(|list| (list.address, None)))).await {
                 Err(Error::Broken(_)) => return Ok(true),
                 lists => drop(lists?),
             }
@@ -176,6 +145,7 @@ impl Client {
         Ok(false)
     }
 
+    /// Unlike a [`TreeWalk`], it takes any graph of blocks, and the bases of deltas too.
     async fn verify_blocks(&self, root: &Root, progress: &Progress) -> Result<()> {
         let (session, visited) = (Session::leaving_packed(self), Visited::default());
         let mut unread = vec![Part::top(root).child];
@@ -194,7 +164,7 @@ impl Client {
 
 async fn verify_stream(reader: TreeReader, root: &Root, progress: &Progress) -> Result<()> {
     let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
-    let mut jobs = reader.download(0..root.bytes, Some(visited.clone())).jobs;
+    let mut jobs = reader.download(vec![reader.top.range()], Some(visited.clone())).jobs;
     let mut count = |read_bytes: u64| {
         let bytes = read_bytes + visited.take_repeated_bytes();
         progress.done.add(bytes);

@@ -9,28 +9,28 @@ use gridvault_block::Child;
 
 use crate::{
     Part, Result,
-    get::fetch::{read, wanted},
+    get::walk::{Step, TreeWalk},
     subtrees::remake_list,
     tree::split_list,
     upload::{NewLeaf, Upload},
 };
-
-const POINTERS_AT_ONCE: usize = 256;
 
 /// Call this after the version's leaves have been healed. Versions share pointer blocks, which `seen` remembers.
 pub(super) async fn heal_lists(upload: &Upload<'_>, root: &Root, seen: &mut BTreeSet<u64>) -> Result<()> {
     // The top of a shorter stream may be a leaf, which cannot be read if it is lost.
     let may_have_lists = (root.facts.seal.is_some() || root.facts.has_deltas)
         && root.bytes > upload.client().options.chunking.longest_leaf() as u64;
-    let mut unread = Vec::from_iter(may_have_lists.then(|| Part::top(root)));
-    while !unread.is_empty() {
-        let mut pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-        pointers.retain(|it| !upload.detour.avoids(&it.child.address) && seen.insert(it.child.address.fingerprint()));
-        let blocks = read(upload.session, root.salt, &wanted(&pointers)).await?;
+    let mut is_due =
+        |it: &Part| !upload.detour.avoids(&it.child.address) && seen.insert(it.child.address.fingerprint());
+    if !(may_have_lists && is_due(&Part::top(root))) {
+        return Ok(());
+    }
+    let mut walk = TreeWalk::of(root);
+    while let Some(visits) = walk.next(upload.session, |part| Step::to_pointers(part, || is_due(part))).await? {
+        let blocks = Vec::from_iter(visits.into_iter().filter_map(|visit| visit.block));
         let lists = blocks.iter().filter_map(|block| Some(split_list(&block.children).1?.address));
         let mut lost = upload.missing(lists.filter(|list| !upload.detour.avoids(list)).collect()).await?;
-        for (pointer, block) in pointers.iter().zip(&blocks) {
-            unread.extend(pointer.children(block)?.into_iter().filter(|part| !part.is_leaf()));
+        for block in &blocks {
             if let (leaves, Some(list)) = split_list(&block.children)
                 && lost.remove(&list.address)
             {

@@ -155,3 +155,21 @@ async fn no_delta_is_read_twice_or_outside_the_range_wherever_batches_end() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deltas_with_many_large_bases_are_still_fetched_together_and_each_block_once() {
+    for writer in Writer::both() {
+        let leaf = |number: usize| {
+            let bases = Vec::from_iter((0..10).map(|base| writer.whole(&format!("{number} {base}"), 2000)));
+            writer.delta(&[writer.delta(&bases, 90)], 990)
+        };
+        let leaves = Vec::from_iter((0..100).map(leaf));
+        let (root, data) = (writer.root(&leaves), Vec::from_iter(leaves.iter().flat_map(|leaf| leaf.1.clone())));
+        let client = writer.client.with_options(Options { window_bytes: 75_000, ..writer.client.options() });
+        assert!(client.get_bytes(&root).await.unwrap() == data);
+        assert_eq!(writer.grid.state().read.len(), 1 + 100 * 12);
+        // This grid's replies have five blocks.
+        assert!(writer.grid.state().calls.iter().filter(|call| **call == "read").count() <= 245);
+        assert!(client.get_in_memory(&root, 0..root.bytes).await.unwrap() == data);
+    }
+}

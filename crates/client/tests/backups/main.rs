@@ -10,6 +10,7 @@ mod findings;
 mod grid;
 mod homes;
 mod random;
+mod ranges;
 mod secrets;
 mod slow_links;
 mod splice;

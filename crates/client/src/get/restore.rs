@@ -1,0 +1,232 @@
+//! The task behind a download, in four stages: walk the tree, plan, fetch leaves in large batches, and open them in small ones.
+//!
+//! Batches are large because each costs the grid a message to every node, and because a disk can order only the reads that it
+//! sees together. Leaves stay compressed until the reader is nearly there, and are then decompressed on many cores.
+
+use std::{future::ready, mem::take, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use gridvault_api as api;
+use gridvault_block::{Block, Salt};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{
+    cache::{BlockCache, Hits},
+    fetch::{Fetched, fetch, wanted},
+    packed::Blocks,
+    plan::{Group, Grouper, Plan},
+    substitutes::Substitutes,
+    visited::Visited,
+    walk::{Step, TreeWalk, Visit, ranges_over},
+};
+use crate::{Error, Result, session::Session, tree::Part};
+
+/// How many batches are being fetched or decompressed at once. They divide the window equally.
+pub(super) const BATCHES: usize = 3;
+/// How many decompression jobs a batch is divided into, and how many jobs may run ahead of the reader.
+pub(super) const JOBS: usize = 8;
+/// A restore of at least this many windows spreads its batches over [`GATEWAYS`] gateways, because one gateway passes
+/// on only about 1 GB/s for each of its threads. For a shorter restore the extra connections are not worth their cost.
+const LONG_WINDOWS: u64 = 12;
+const GATEWAYS: usize = 3;
+
+/// The outcome of a task that is already running.
+pub(super) type PendingResult<T> = BoxFuture<'static, Result<T>>;
+pub(super) type Jobs = mpsc::Sender<PendingResult<Vec<Bytes>>>;
+
+pub(super) fn cut_short() -> Error {
+    Error::TimedOut(api::Error::Unavailable("the download was cut short".into()))
+}
+
+#[derive(Clone)]
+pub(super) struct Restore {
+    pub session: Arc<Session>,
+    pub salt: Salt,
+    pub cache: Arc<BlockCache>,
+    pub substitutes: Option<Arc<Substitutes>>,
+    /// Sorted, not empty, and with gaps between them.
+    pub ranges: Arc<[Range<u64>]>,
+    /// Given this, the subtrees that it has come to before are left out.
+    pub visited: Option<Arc<Visited>>,
+}
+
+/// Leaves in order, with their blocks from the cache and from a gateway.
+struct Batch {
+    leaves: Vec<Part>,
+    hits: Arc<Hits>,
+    fetched: Fetched,
+    session: Arc<Session>,
+    /// The leaves that were left out, since they needed more than was planned.
+    rest: Vec<Part>,
+}
+
+impl Restore {
+    /// An error is queued behind the data, so that the reader still gets all that comes before it.
+    pub async fn run(&self, mut walk: TreeWalk, jobs: &Jobs) -> Result<()> {
+        if self.ranges.is_empty() {
+            return Ok(());
+        }
+        // The first call also discovers the grid's other gateways.
+        self.session.salt().await?;
+        let visits = walk.next(&self.session, |part| self.choose(part)).await?.unwrap_or_default();
+        if let [Visit { part, block: Some(only) }] = &visits[..]
+            && part.is_leaf()
+        {
+            drop(jobs.send(ready(pieces(&self.ranges, &[*part], std::slice::from_ref(only))).boxed()).await);
+            return Ok(());
+        }
+        let ((groups, grouped), (batches, fetched)) = (mpsc::channel(1), mpsc::channel(BATCHES - 1));
+        let grouping = async move {
+            if let Err(error) = self.group(visits, walk, &groups).await {
+                drop(groups.send(Err(error)).await);
+            }
+            Ok(())
+        };
+        futures::try_join!(grouping, self.plan(grouped, batches).map(Ok), self.open(fetched, jobs)).map(drop)
+    }
+
+    fn choose(&self, part: &Part) -> Step {
+        let is_first = || self.visited.as_ref().is_none_or(|visited| visited.is_first(part.child));
+        Step::to_leaves(part, !ranges_over(&self.ranges, part).is_empty() && is_first())
+    }
+
+    fn bytes(&self) -> u64 {
+        self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    fn batch_bytes(&self) -> u64 {
+        (self.session.client.options.window_bytes / BATCHES) as u64
+    }
+
+    /// On a slow link, large batches would all end together, and keep the reader waiting for minutes.
+    fn paced_batch_bytes(&self) -> u64 {
+        let client = &self.session.client;
+        self.batch_bytes().min(client.reads.limit(client) as u64)
+    }
+
+    /// The sessions that fetch the batches in rotation, each from a different gateway.
+    fn sessions(&self) -> Vec<Arc<Session>> {
+        let is_long = self.bytes() >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
+        let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.rotated(steps));
+        [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
+    }
+
+    /// Walks on from the first `visits`, and fetches the deltas.
+    async fn group(&self, visits: Vec<Visit>, mut walk: TreeWalk, groups: &mpsc::Sender<Result<Group>>) -> Result<()> {
+        let leaves_among = |visits: Vec<Visit>| Vec::from_iter(visits.iter().map(|it| it.part).filter(Part::is_leaf));
+        let (mut grouper, mut leaves) = (Grouper::default(), leaves_among(visits));
+        while let Ok(permit) = groups.reserve().await {
+            while leaves.is_empty() {
+                let Some(visits) = walk.next(&self.session, |part| self.choose(part)).await? else { return Ok(()) };
+                leaves = leaves_among(visits);
+            }
+            let group = grouper.first_group(&self.session, &leaves, self.paced_batch_bytes()).await?;
+            leaves.drain(..group.leaves.len());
+            permit.send(Ok(group));
+        }
+        Ok(())
+    }
+
+    /// Cuts the groups into batches, and starts to fetch each.
+    async fn plan(&self, mut groups: mpsc::Receiver<Result<Group>>, batches: mpsc::Sender<PendingResult<Batch>>) {
+        let (mut sessions, mut may_probe) = (self.sessions(), self.bytes() > self.batch_bytes());
+        let (mut plan, mut batch_bytes) = (Plan::default(), 0);
+        let mut start = async |Plan { leaves, deltas, .. }| {
+            // In a long restore, one small batch is enough to show how fast the link is. Disks do not read ahead for it.
+            let is_probe = take(&mut may_probe) && self.paced_batch_bytes() < self.batch_bytes();
+            let Ok(permit) = batches.reserve().await else { return };
+            let fetching = self.start(self.clone().fetch_batch(sessions[0].clone(), leaves, deltas));
+            sessions.rotate_left(1);
+            permit.send(if is_probe { ready(fetching.await).boxed() } else { fetching });
+        };
+        let failure = loop {
+            let Group { leaves, deltas } = match groups.recv().await {
+                Some(Ok(group)) => group,
+                end => break end.and_then(Result::err),
+            };
+            for leaf in leaves {
+                if plan.leaves.is_empty() {
+                    batch_bytes = self.paced_batch_bytes();
+                }
+                plan.add(leaf, &deltas);
+                if plan.is_full(batch_bytes) {
+                    start(take(&mut plan)).await;
+                }
+            }
+        };
+        if !plan.leaves.is_empty() {
+            start(plan).await;
+        }
+        if let Some(error) = failure {
+            drop(batches.send(ready(Err(error)).boxed()).await);
+        }
+    }
+
+    async fn fetch_batch(self, session: Arc<Session>, mut leaves: Vec<Part>, deltas: Blocks) -> Result<Batch> {
+        let (all, most_bytes) = (wanted(&leaves), self.batch_bytes());
+        let mut hits = self.cache.hits(&all);
+        let mut fetched = fetch(&session, &hits.misses(&all), deltas, most_bytes).await;
+        if let (Err(Error::Broken(_)), Some(substitutes)) = (&fetched, self.substitutes) {
+            hits.add(substitutes.read_deltas(&session, &leaves).boxed().await?);
+            fetched = fetch(&session, &hits.misses(&all), Blocks::new(), most_bytes).await;
+        }
+        let fetched = fetched?;
+        let first_left_out = (0..all.len()).filter(|place| !hits.has(all[*place].0)).nth(fetched.count);
+        let rest = leaves.split_off(first_left_out.unwrap_or(all.len()));
+        Ok(Batch { leaves, hits: hits.into(), fetched, session, rest })
+    }
+
+    async fn open(&self, mut batches: mpsc::Receiver<PendingResult<Batch>>, jobs: &Jobs) -> Result<()> {
+        while let Some(batch) = batches.recv().await {
+            let mut batch = batch.await?;
+            while self.open_batch(&batch, jobs).await && !batch.rest.is_empty() {
+                let (session, rest) = (batch.session.clone(), take(&mut batch.rest));
+                drop(batch);
+                batch = self.clone().fetch_batch(session, rest, Blocks::new()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the reader is still there.
+    async fn open_batch(&self, Batch { leaves, hits, fetched, session, .. }: &Batch, jobs: &Jobs) -> bool {
+        let mut leaves = leaves.iter().copied().peekable();
+        while leaves.peek().is_some() {
+            let Ok(permit) = jobs.reserve().await else { return false };
+            let (mut job, mut bytes) = (Vec::new(), 0);
+            while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() / JOBS as u64) {
+                bytes += leaf.child.subtree.bytes;
+                job.push(leaf);
+            }
+            let (session, ranges, wanted, salt) = (session.clone(), self.ranges.clone(), wanted(&job), self.salt);
+            let (cache, hits, misses) = (self.cache.clone(), hits.clone(), hits.misses(&wanted));
+            let checking = fetched.check(&session, salt, &misses);
+            permit.send(Box::pin(async move {
+                let missed = checking.or_read_again(&session, salt, &misses).await?;
+                cache.offer(&misses, &missed);
+                pieces(&ranges, &job, &hits.merge(&wanted, missed))
+            }));
+        }
+        true
+    }
+
+    /// Runs `work` in a task of its own, which is cancelled if the returned future is dropped.
+    fn start<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> PendingResult<T> {
+        let (mut finish, finished) = oneshot::channel();
+        self.session.client.host.spawn(async move {
+            tokio::select! {
+                biased;
+                () = finish.closed() => {}
+                outcome = work => drop(finish.send(outcome)),
+            }
+        });
+        async { finished.await.map_err(|_| cut_short())? }.boxed()
+    }
+}
+
+/// The bytes of these leaves that lie in the ranges.
+fn pieces(ranges: &[Range<u64>], leaves: &[Part], blocks: &[Block]) -> Result<Vec<Bytes>> {
+    let of_leaves = leaves.iter().zip(blocks);
+    of_leaves.flat_map(|(leaf, block)| ranges_over(ranges, leaf).iter().map(|it| leaf.data_within(block, it))).collect()
+}
