@@ -22,7 +22,7 @@ pub use jiff::tz::TimeZone;
 use self::order::{Dating, as_begun, as_merged_anew, interleave, other_readings, sort_as_written, surely_newer};
 pub use self::{
     inquiry::Inquiry,
-    order::rival_of_newest,
+    order::{last_sign_of_a_rival, rival_of_newest},
     rules::{NamedRules, Policy},
 };
 use crate::{Doubt, Facts, Root};
@@ -235,6 +235,7 @@ impl Judge {
             reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
             reasons.extend((root.is_delete_marker() && !self.deletes_markers).then_some(Reason::LeftToS3));
         }
+        keep_signs_of_rivals(series, &mut verdict);
         keep_markers(&all, &mut verdict);
         keep_markers(&believed, &mut verdict);
         let is_successor = |it: &Backup| it.is_successor.get() || verdict[it.index] == [Reason::UnknownOrder];
@@ -386,6 +387,22 @@ fn spare(verdict: &mut Verdict, places: impl Iterator<Item = (usize, bool)>, rea
     for (place, applies) in places {
         if applies && verdict[place].is_empty() {
             verdict[place].push(reason);
+        }
+    }
+}
+
+/// Keeps each version that alone shows its key's newest to be in doubt.
+fn keep_signs_of_rivals(series: &[Root], verdict: &mut Verdict) {
+    let mut with_copies = BTreeMap::from_iter(series.iter().filter(|it| it.is_copy()).map(|it| (&it.key, Vec::new())));
+    for (place, root) in series.iter().enumerate() {
+        with_copies.entry(&root.key).and_modify(|places| places.push(place));
+    }
+    for places in with_copies.into_values() {
+        let (going, staying): (Vec<_>, Vec<_>) = places.into_iter().partition(|&place| verdict[place].is_empty());
+        let [going_roots, staying] = [&going, &staying].map(|places| places.iter().map(|&place| &series[place]));
+        let newest = staying.clone().max_by_key(|root| root.order());
+        if let Some(sign) = newest.and_then(|newest| last_sign_of_a_rival(newest, going_roots, staying)) {
+            spare(verdict, going.iter().map(|&it| (it, series[it].version == sign.version)), Reason::DoubtfulDate);
         }
     }
 }

@@ -116,15 +116,38 @@ pub(super) fn as_merged_anew(series: &[Backup]) -> Vec<usize> {
 /// wrong, and nothing tells which.
 pub fn rival_of_newest(versions: &[Root]) -> Option<&Root> {
     let newest = versions.iter().max_by_key(|root| root.order())?;
-    let (own, others): (Vec<_>, Vec<_>) = versions.iter().partition(|root| first_grid(root) == first_grid(newest));
-    let misdated = Vec::from_iter(own.into_iter().filter(|root| root.time_ms > newest.time_ms));
+    let misdated = Vec::from_iter(versions.iter().filter(|root| contradicts(root, newest)));
+    let rivals = versions.iter().filter(|other| misdated.iter().any(|it| is_a_rival(other, newest, it)));
+    rivals.max_by_key(|root| root.order())
+}
+
+/// One of the versions that are `going` without which `newest` would no longer be seen to have a [rival](rival_of_newest)
+/// among those that are `staying`. It would then pass for certain, though nothing has been learned.
+pub fn last_sign_of_a_rival<'a, 'b>(
+    newest: &Root,
+    going: impl Iterator<Item = &'a Root>,
+    staying: impl Iterator<Item = &'b Root>,
+) -> Option<&'a Root> {
+    let mut signs = going.filter(|root| contradicts(root, newest)).peekable();
+    signs.peek()?;
+    let later = Vec::from_iter(staying.filter(|root| root.time_ms > newest.time_ms));
+    let (misdated, others): (Vec<_>, Vec<_>) = later.into_iter().partition(|root| contradicts(root, newest));
+    let shows_a_rival = |sign: &&Root| others.iter().any(|other| is_a_rival(other, newest, sign));
+    if misdated.iter().any(shows_a_rival) { None } else { signs.find(shows_a_rival) }
+}
+
+/// Whether one grid wrote `older` before `newest`, and yet dated it later.
+fn contradicts(older: &Root, newest: &Root) -> bool {
+    first_grid(older) == first_grid(newest) && older.order() < newest.order() && older.time_ms > newest.time_ms
+}
+
+fn is_a_rival(other: &Root, newest: &Root, misdated: &Root) -> bool {
     // What was here when the newest was written here is older, whatever its date.
-    let is_rival = |other: &&Root| {
-        (newest.is_copy() || other.version > newest.version)
-            && other.time_ms > newest.time_ms
-            && misdated.iter().any(|it| it.order() > other.order() && it.time_ms >= other.time_ms)
-    };
-    others.into_iter().filter(is_rival).max_by_key(|root| root.order())
+    first_grid(other) != first_grid(newest)
+        && (newest.is_copy() || other.version > newest.version)
+        && other.time_ms > newest.time_ms
+        && misdated.order() > other.order()
+        && misdated.time_ms >= other.time_ms
 }
 
 fn in_order_of<R: Ord>(ranks: impl Iterator<Item = R>) -> Vec<usize> {

@@ -3,8 +3,8 @@
 use super::{Shell, faketime};
 use crate::{clocks::with_clock, harness::Grid, second_site::two_grids};
 
-#[test]
-fn s3_and_a_mount_give_either_version_only_by_its_number() {
+/// Monday's backup is dated an hour ahead. Only the second grid has Wednesday's.
+fn monday_to_wednesday() -> (Grid, Grid) {
     let (first, second) = two_grids();
     let restart = |grid: &Grid, clock: &str| {
         grid.local("down").succeeds();
@@ -16,6 +16,28 @@ fn s3_and_a_mount_give_either_version_only_by_its_number() {
     first.run("put dumps/db -- echo tuesday").succeeds();
     second.run("put dumps/db -- echo wednesday").succeeds();
     restart(&first, "+2h");
+    (first, second)
+}
+
+#[test]
+fn no_deletion_of_the_misdated_version_makes_the_newest_pass_for_certain() {
+    let (first, second) = monday_to_wednesday();
+    let mirror = "--config first.toml sync --to second.toml --deletions";
+    first.run(mirror).succeeds();
+    first.run("rm dumps/db --version 1").succeeds();
+    assert!(first.run(mirror).exits(1).stderr.contains("may be newer"));
+    second.run("expire dumps/db --keep-last 1 --now").succeeds();
+    second.run("rm dumps/db --version 2").exits(1);
+    assert!(second.run("get dumps/db").exits(1).stderr.contains("a clock was wrong"));
+
+    second.run("rm dumps/db --version 3").succeeds();
+    second.run("rm dumps/db --version 2").succeeds();
+    assert_eq!(second.run("get dumps/db").succeeds().stdout, b"wednesday\n");
+}
+
+#[test]
+fn s3_and_a_mount_give_either_version_only_by_its_number() {
+    let (first, _second) = monday_to_wednesday();
     first.run("--config second.toml sync --to first.toml").succeeds();
 
     let through_s3 = r#"python3 - <<'E'

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{
     Act, Action, Amendment, AuditEvent, AuditEventId, Deletion, Displacement, Error, Facts, Grant, Kind, Result,
-    Retention, Role, Root, RootRequest, Serial, Series, Until, Version, expiry::PROBATION,
+    Retention, Role, Root, RootRequest, Serial, Series, Until, Version,
+    expiry::{PROBATION, last_sign_of_a_rival},
 };
 use gridvault_block::{Epoch, Salt};
 
@@ -355,6 +356,9 @@ impl Draft<'_> {
             self.add(Effect::DropUnfinished(first.version));
             return Ok(());
         }
+        if request.retention().is_none() {
+            self.check_rivals(&doomed)?;
+        }
         let runs = self.runs_of(&doomed);
         if runs.len() > MAX_DELETED_RUNS {
             return Err(Error::Invalid(
@@ -364,6 +368,23 @@ impl Draft<'_> {
         self.add(Effect::Delete { domain: first.domain, time_ms: self.stamp.time_ms, runs });
         self.audit_deletion(&doomed);
         Ok(())
+    }
+
+    /// R23: no deletion makes a newest version that is in doubt pass for certain, unless it takes that or its rivals.
+    fn check_rivals(&self, doomed: &[&Root]) -> Result<()> {
+        let live = self.roots.versions_of(&self.request.key);
+        let stays = |root: &&Root| {
+            root.domain == doomed[0].domain && doomed.binary_search_by_key(&root.version, |it| it.version).is_err()
+        };
+        let Some(newest) = live.older_than(Version(u64::MAX)).find(stays) else { return Ok(()) };
+        match last_sign_of_a_rival(newest, doomed.iter().copied(), live.values().filter(stays)) {
+            Some(sign) => Err(Error::Invalid(format!(
+                "only the date of version {} shows that another grid's version may be newer than version {}; first \
+                 back the key up again, or remove the one of those two that is not wanted",
+                sign.version, newest.version
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// `doomed` are versions of one domain, in the order of their numbers.
