@@ -1,6 +1,7 @@
 //! Reads versions' streams in chunks, keeps the last that were used, and reads ahead of whoever reads in order.
 //!
-//! The order is that of the stream, and not of one file, so a tree's small files are read ahead too.
+//! The order is that of the stream, and not of one file, so a tree's small files are read ahead too. A read in a
+//! part that nobody has been near fetches only its own leaves, since it is most likely a random one.
 
 use std::{
     num::NonZero,
@@ -26,6 +27,7 @@ const MOST_AHEAD: u64 = 768;
 /// reads would add up to one.
 const DISORDER: u64 = 32;
 const SURELY_IN_ORDER: u64 = 12;
+const LONE_READS: NonZero<usize> = NonZero::new(64).unwrap();
 const OPEN_TREES: NonZero<usize> = NonZero::new(8).unwrap();
 
 /// The kernel asks a second time at once for what has failed, and must not wait out another timeout.
@@ -63,17 +65,44 @@ struct Chunk {
 
 pub struct Chunks {
     chunks: Mutex<LruCache<(Address, u64), Chunk>>,
+    /// The chunks in which the last reads ended that fetched no chunk, each with its failure.
+    lone_reads: Mutex<LruCache<(Address, u64), Option<Failure>>>,
     readers: Mutex<LruCache<Address, TreeReader>>,
     client: Client,
 }
 
 impl Chunks {
     pub fn new(client: Client) -> Self {
-        Self { chunks: LruCache::new(CACHED_CHUNKS).into(), readers: LruCache::new(OPEN_TREES).into(), client }
+        let (chunks, lone_reads) = (LruCache::new(CACHED_CHUNKS).into(), LruCache::new(LONE_READS).into());
+        Self { chunks, lone_reads, readers: LruCache::new(OPEN_TREES).into(), client }
+    }
+
+    pub fn reader(&self, root: &Root) -> TreeReader {
+        self.readers.lock().get_or_insert(root.address, || self.client.open(root)).clone()
+    }
+
+    /// `None` if the chunk in which `range` begins, or the one before it, has been read lately.
+    async fn read_alone(&self, root: &Root, range: Range<u64>) -> Option<Result<Bytes, Failure>> {
+        let key = |place: u64| (root.address, place / CHUNK_BYTES);
+        let (near, last) = ([range.start, range.start.saturating_sub(CHUNK_BYTES)].map(key), key(range.end - 1));
+        {
+            let (chunks, lone_reads) = (self.chunks.lock(), &mut *self.lone_reads.lock());
+            if let Some(failure) = lone_reads.peek(&near[0]).and_then(Option::as_ref).filter(|it| it.stands()) {
+                return Some(Err(failure.clone()));
+            } else if near.iter().any(|key| chunks.contains(key) || lone_reads.contains(key)) {
+                return None;
+            }
+            lone_reads.put(last, None);
+        }
+        let outcome = self.reader(root).get(range).read_to_end().await.map(Bytes::from).map_err(Failure::from);
+        Some(outcome.inspect_err(|failure| _ = self.lone_reads.lock().put(near[0], Some(failure.clone()))))
     }
 
     /// `range` lies within the stream. The room for reading ahead is shared among `open_files`.
     pub async fn read(&self, root: &Root, range: Range<u64>, open_files: usize) -> Result<Vec<Bytes>, Arc<str>> {
+        if let Some(outcome) = self.read_alone(root, range.clone()).await {
+            return outcome.map(|data| vec![data]).map_err(|failure| failure.why);
+        }
         let most_ahead = (CACHED_CHUNKS.get() as u64 / 3 / open_files.max(1) as u64).clamp(4, MOST_AHEAD);
         let numbers = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
         let mut pieces = Vec::new();
@@ -127,7 +156,7 @@ impl Chunks {
     fn fetch(&self, root: &Root, first: u64, senders: Vec<oneshot::Sender<Outcome>>) {
         let start = first * CHUNK_BYTES;
         let end = start.saturating_add(senders.len() as u64 * CHUNK_BYTES).min(root.bytes);
-        let mut download = self.readers.lock().get_or_insert(root.address, || self.client.open(root)).get(start..end);
+        let mut download = self.reader(root).get(start..end);
         tokio::spawn(async move {
             let (mut rest, mut outcome) = (Bytes::new(), Ok(Bytes::new()));
             for (start, sender) in (start..end).step_by(CHUNK_BYTES as usize).zip(senders) {

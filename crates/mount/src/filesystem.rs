@@ -25,8 +25,10 @@ use tokio::runtime::Handle;
 
 use crate::{
     chunks::Chunks,
+    doorway::Doorway,
+    holes::Holes,
     inodes::Inodes,
-    tree::{MAX_NAME_BYTES, Place, Tree},
+    tree::{MAX_NAME_BYTES, Node, Place, Tree},
     waiting::answer,
 };
 
@@ -48,6 +50,8 @@ struct State {
     tree: Tree,
     inodes: Inodes,
     chunks: Chunks,
+    holes: Holes,
+    doorway: Doorway,
     files: Handles<Extents>,
     listings: Handles<Vec<(OsString, INodeNo, FileType)>>,
 }
@@ -78,10 +82,15 @@ impl<T> Handles<T> {
 }
 
 impl Filesystem {
-    pub fn new(tree: Tree) -> Self {
+    pub fn new(tree: Tree, guest: Option<u32>) -> Self {
         let (inodes, chunks) = (Inodes::new(Tree::top()), Chunks::new(tree.client.clone()));
-        let state = State { tree, inodes, chunks, files: Handles::new(), listings: Handles::new() };
+        let (holes, doorway) = (Holes::new(), Doorway::new(guest));
+        let state = State { tree, inodes, chunks, holes, doorway, files: Handles::new(), listings: Handles::new() };
         Self { runtime: Handle::current(), state: state.into() }
+    }
+
+    fn node(&self, request: &Request, number: INodeNo) -> Result<Arc<Node>> {
+        self.state.doorway.admit(request).and_then(|()| self.state.inodes.get(number))
     }
 }
 
@@ -103,10 +112,39 @@ fn failed(place: &Place, cause: impl Display) -> Errno {
 /// What may have to wait for the grid.
 impl State {
     async fn look_up(&self, parent: INodeNo, name: &OsStr) -> Result<(FileAttr, Duration)> {
-        let parent = self.inodes.get(parent)?;
-        let child = self.tree.child(&parent, name).await.map_err(|error| failed(&parent.place, error))?;
-        let (number, child) = self.inodes.hold(child.ok_or(Errno::ENOENT)?)?;
-        Ok((attributes(number, &child.entry), if matches!(parent.place, Place::Folder(_)) { BRIEFLY } else { LONG }))
+        let (is_guarded, parent) = (parent == INodeNo::ROOT && self.doorway.guest.is_some(), self.inodes.get(parent)?);
+        let child = match is_guarded.then(|| self.doorway.recall(name, BRIEFLY)).flatten() {
+            Some(known) => known,
+            None => {
+                let child = self.tree.child(&parent, name).await.map_err(|error| failed(&parent.place, error))?;
+                child.inspect(|child| _ = is_guarded.then(|| self.doorway.note(name, child))).ok_or(Errno::ENOENT)?
+            }
+        };
+        let lasts = match parent.place {
+            _ if is_guarded => Duration::ZERO,
+            Place::Folder(_) => BRIEFLY,
+            Place::Within(..) => LONG,
+        };
+        let (number, child) = self.inodes.hold(child)?;
+        Ok((attributes(number, &child), lasts))
+    }
+
+    async fn seek(&self, number: INodeNo, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64> {
+        let node = self.inodes.get(number)?;
+        let end = node.entry.file().map(|file| file.bytes).filter(|&end| offset < end).ok_or(Errno::ENXIO)?;
+        let is_hole = matches!(whence, Whence::Hole);
+        let found = match node.as_stream() {
+            Some(root) => {
+                let found = self.holes.next(&self.chunks.reader(root), root, offset, is_hole).await;
+                found.map_err(|error| failed(&node.place, error))?
+            }
+            None => match self.files.get(handle)?.within(offset..end).next().map_or(end..end, |(data, _)| data) {
+                data if !is_hole => data.start,
+                data if data.start == offset => data.end,
+                _ => offset,
+            },
+        };
+        Some(found).filter(|&found| is_hole || found < end).ok_or(Errno::ENXIO)
     }
 
     async fn list(&self, number: INodeNo) -> Result<FileHandle> {
@@ -158,26 +196,32 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (state, name) = (self.state.clone(), name.to_owned());
-        answer(&self.runtime, request.pid(), async move { state.look_up(parent, &name).await }, |found| {
-            reply!(reply, found, |(about, lasts)| reply.entry_with_ttls(&LONG, &lasts, &about, Generation(0)))
-        });
+        let (state, name, admitted) = (self.state.clone(), name.to_owned(), self.state.doorway.admit(request));
+        answer(
+            &self.runtime,
+            request.pid(),
+            async move {
+                admitted?;
+                state.look_up(parent, &name).await
+            },
+            |found| reply!(reply, found, |(about, lasts)| reply.entry_with_ttls(&LONG, &lasts, &about, Generation(0))),
+        );
     }
 
     fn forget(&self, _: &Request, number: INodeNo, times: u64) {
         self.state.inodes.forget(number, times);
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply!(reply, self.state.inodes.get(number), |node| reply.attr(&LONG, &attributes(number, &node.entry)));
+    fn getattr(&self, request: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply!(reply, self.node(request, number), |node| reply.attr(&LONG, &attributes(number, &node)));
     }
 
     /// The mount's user may read all. As `execve` does, this lets a file be run if anybody could run its original.
-    fn access(&self, _: &Request, number: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+    fn access(&self, request: &Request, number: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         let allows =
             |entry: &Entry| !wanted.contains(AccessFlags::X_OK) || entry.is_directory() || entry.mode & 0o111 != 0;
         let allowed =
-            self.state.inodes.get(number).and_then(|node| allows(&node.entry).then_some(()).ok_or(Errno::EACCES));
+            self.node(request, number).and_then(|node| allows(&node.entry).then_some(()).ok_or(Errno::EACCES));
         reply!(reply, allowed, |()| reply.ok());
     }
 
@@ -193,32 +237,38 @@ impl fuser::Filesystem for Filesystem {
         reply!(reply, units, |units| reply.statfs(units, 0, 0, 0, 0, BLOCK_BYTES, MAX_NAME_BYTES as u32, UNIT_BYTES));
     }
 
-    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
-        reply!(reply, self.state.inodes.get(number), |node| match &node.entry.kind {
+    fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
+        reply!(reply, self.node(request, number), |node| match &node.entry.kind {
             Kind::Symlink(target) => reply.data(target),
             _ => reply.error(Errno::EINVAL),
         });
     }
 
-    fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        reply!(reply, self.state.inodes.get(number), |node| {
+    fn getxattr(&self, request: &Request, number: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        reply!(reply, self.node(request, number), |node| {
             let found = node.entry.attributes.iter().find(|attribute| attribute.name == name.as_bytes());
             reply!(reply, found.ok_or(Errno::ENODATA), |attribute| send_or_measure(&attribute.value, room, reply))
         });
     }
 
-    fn listxattr(&self, _: &Request, number: INodeNo, room: u32, reply: ReplyXattr) {
-        reply!(reply, self.state.inodes.get(number), |node| {
+    fn listxattr(&self, request: &Request, number: INodeNo, room: u32, reply: ReplyXattr) {
+        reply!(reply, self.node(request, number), |node| {
             let names = node.entry.attributes.iter().flat_map(|attribute| attribute.name.iter().copied().chain([0]));
             send_or_measure(&Vec::from_iter(names), room, reply)
         });
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let state = self.state.clone();
-        answer(&self.runtime, request.pid(), async move { state.list(number).await }, |listed| {
-            reply!(reply, listed, |handle| reply.opened(handle, FopenFlags::empty()))
-        });
+        let (state, admitted) = (self.state.clone(), self.state.doorway.admit(request));
+        answer(
+            &self.runtime,
+            request.pid(),
+            async move {
+                admitted?;
+                state.list(number).await
+            },
+            |listed| reply!(reply, listed, |handle| reply.opened(handle, FopenFlags::empty())),
+        );
     }
 
     fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, mut reply: ReplyDirectory) {
@@ -237,9 +287,9 @@ impl fuser::Filesystem for Filesystem {
         reply!(reply, self.state.listings.close(handle), |()| reply.ok());
     }
 
-    fn open(&self, _: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let extents =
-            self.state.inodes.get(number).and_then(|node| node.entry.file().map(Extents::of).ok_or(Errno::EINVAL));
+            self.node(request, number).and_then(|node| node.entry.file().map(Extents::of).ok_or(Errno::EINVAL));
         reply!(reply, extents, |extents| reply.opened(self.state.files.add(extents), FopenFlags::FOPEN_KEEP_CACHE));
     }
 
@@ -260,17 +310,22 @@ impl fuser::Filesystem for Filesystem {
         });
     }
 
-    fn lseek(&self, _: &Request, number: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
-        let seek = || {
-            let bytes = self.state.inodes.get(number)?.entry.file().map(|file| file.bytes);
-            let end = bytes.filter(|&end| offset < end).ok_or(Errno::ENXIO)?;
-            let data = self.state.files.get(handle)?.within(offset..end).next().map(|(data, _)| data);
-            match whence {
-                Whence::Data => data.map(|data| data.start).ok_or(Errno::ENXIO),
-                Whence::Hole => Ok(data.filter(|data| data.start == offset).map_or(offset, |data| data.end)),
-            }
-        };
-        reply!(reply, seek(), |found| reply.offset(found));
+    fn lseek(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let state = self.state.clone();
+        answer(
+            &self.runtime,
+            request.pid(),
+            async move { state.seek(number, handle, offset, whence).await },
+            |found| reply!(reply, found, |found| reply.offset(found)),
+        );
     }
 
     fn release(
@@ -308,7 +363,7 @@ fn file_type(entry: &Entry) -> FileType {
     }
 }
 
-fn attributes(number: INodeNo, entry: &Entry) -> FileAttr {
+fn attributes(number: INodeNo, node @ Node { entry, .. }: &Node) -> FileAttr {
     let (size, rdev) = match &entry.kind {
         Kind::File(file) => (file.bytes, 0),
         Kind::Symlink(target) => (target.len() as u64, 0),
@@ -320,10 +375,16 @@ fn attributes(number: INodeNo, entry: &Entry) -> FileAttr {
     let seconds = Duration::from_secs(entry.modified.seconds.unsigned_abs().min(i64::MAX as u64 - 1));
     let time = if entry.modified.seconds < 0 { UNIX_EPOCH - seconds } else { UNIX_EPOCH + seconds };
     let time = time + Duration::from_nanos(entry.modified.nanoseconds.into());
+    // `cp` and `tar` ask for holes only if a file has fewer blocks than its size needs. To count those of a stream would
+    // take all its pointer blocks, so it claims one less.
+    let blocks = match node.as_stream() {
+        Some(root) if root.bytes > BLOCK_BYTES.into() => root.bytes / 512 - 1,
+        _ => entry.file().map_or(0, File::data_bytes).div_ceil(512),
+    };
     FileAttr {
         ino: number,
         size,
-        blocks: entry.file().map_or(0, File::data_bytes).div_ceil(512),
+        blocks,
         atime: time,
         mtime: time,
         ctime: time,

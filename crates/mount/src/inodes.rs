@@ -1,6 +1,8 @@
 //! The nodes that the kernel holds, by their inode numbers.
 //!
-//! A number is a keyed hash, so a file has the same one in a listing, and after the kernel has forgotten it.
+//! A number is a keyed hash, so a file has the same one in a listing, and after the kernel has forgotten it. `cp`
+//! goes through a folder in the order of the numbers. So those of a version's files rise with the places of their data,
+//! which can then be read ahead.
 
 use std::{
     collections::HashMap,
@@ -11,7 +13,7 @@ use std::{
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 
-use crate::tree::Node;
+use crate::tree::{Node, Place};
 
 pub struct Inodes {
     keys: [RandomState; 2],
@@ -25,7 +27,16 @@ impl Inodes {
     }
 
     pub fn number(&self, node: &Node) -> INodeNo {
-        INodeNo((self.keys[0].hash_one(node) >> 1).max(2))
+        let hash = self.keys[0].hash_one(node);
+        let number = match (&node.place, node.entry.file().filter(|file| file.data_bytes() > 0)) {
+            (Place::Within(shown, _), Some(file)) => {
+                // The bits that no place needs tell apart the few files that share one.
+                let spare_bits = shown.root.bytes.leading_zeros().saturating_sub(4);
+                self.keys[0].hash_one(shown).wrapping_add(file.place << spare_bits | hash & ((1 << spare_bits) - 1))
+            }
+            _ => hash,
+        };
+        INodeNo((number & u64::MAX >> 1).max(2))
     }
 
     pub fn get(&self, number: INodeNo) -> Result<Arc<Node>, Errno> {

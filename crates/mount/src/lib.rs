@@ -3,7 +3,9 @@
 //! `tree` says what is where, `chunks` reads and caches content, and `filesystem` answers the kernel from both.
 
 mod chunks;
+mod doorway;
 mod filesystem;
+mod holes;
 mod inodes;
 mod names;
 mod tree;
@@ -11,7 +13,7 @@ mod waiting;
 
 use std::{io, path::Path};
 
-use fuser::{Config, MountOption, Session};
+use fuser::{Config, MountOption, Session, SessionACL};
 use gridvault_client::Client;
 use tokio::task::spawn_blocking;
 
@@ -21,12 +23,19 @@ const THREADS: usize = 8;
 /// Shows the keys that begin with `prefix` at `directory`, until that is unmounted or `end` has completed. `end` is first
 /// polled when the mount is there.
 ///
-/// Only the mounting user can enter it, and nothing in it is set-id or works as a device, whoever wrote the backups.
-pub async fn mount(client: Client, prefix: String, directory: &Path, end: impl Future) -> io::Result<()> {
-    let filesystem = filesystem::Filesystem::new(tree::Tree::new(client, prefix));
+/// Only the mounting user and the `guest` can enter it, and nothing in it is set-id or works as a device, whoever wrote the backups.
+pub async fn mount(
+    client: Client,
+    prefix: String,
+    directory: &Path,
+    guest: Option<u32>,
+    end: impl Future,
+) -> io::Result<()> {
+    let filesystem = filesystem::Filesystem::new(tree::Tree::new(client, prefix), guest);
     let directory = directory.to_owned();
     let mut config = Config::default();
     config.n_threads = Some(THREADS);
+    config.acl = if guest.is_some() { SessionACL::All } else { SessionACL::Owner };
     config.mount_options = vec![
         MountOption::FSName(gridvault_directory::MOUNT_SOURCE.into()),
         MountOption::RO,

@@ -27,11 +27,13 @@ pub const MAX_NAME_BYTES: usize = 1024;
 /// Stands in a listing for whatever a folder lacks under names that the backup never learnt.
 const UNKNOWN_NAMES: &str = "gridvault-incomplete";
 
+#[derive(Clone)]
 pub struct Node {
     pub place: Place,
     pub entry: Entry,
 }
 
+#[derive(Clone)]
 pub enum Place {
     /// The start of the keys in it, with its last slash. The top's is empty.
     Folder(String),
@@ -46,6 +48,14 @@ pub struct Shown {
 }
 
 impl Node {
+    /// The version that this node is, if that is a stream or a disk.
+    pub fn as_stream(&self) -> Option<&Root> {
+        match &self.place {
+            Place::Within(shown, _) if !is_directory(&shown.root) => Some(&shown.root),
+            _ => None,
+        }
+    }
+
     /// The folder above, with no more of its entry than its type. `None` if that is the top, or this is.
     pub fn parent(&self) -> Option<Self> {
         match &self.place {
@@ -58,16 +68,19 @@ impl Node {
     }
 }
 
+impl Hash for Shown {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Root { key, version, address, .. } = &self.root;
+        (key, version, address, self.as_latest).hash(hasher);
+    }
+}
+
 /// Two nodes hash alike if they are one file, as its hard links are.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         match &self.place {
             Place::Folder(prefix) => (false, prefix).hash(hasher),
-            Place::Within(shown, path) => {
-                let Root { key, version, address, .. } = &shown.root;
-                let file = self.entry.link_identity();
-                (true, key, version, address, shown.as_latest, file.ok_or(path)).hash(hasher);
-            }
+            Place::Within(shown, path) => (true, shown, self.entry.link_identity().ok_or(path)).hash(hasher),
         }
     }
 }

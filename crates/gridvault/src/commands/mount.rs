@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use gridvault_client::walk::Walk;
+use nix::unistd::User;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{console::note, signals::unless_ignored, target::DomainArg};
@@ -15,11 +16,18 @@ pub struct Args {
     dir: PathBuf,
     /// Only the keys that begin with this
     prefix: Option<String>,
+    /// Let this user in too, such as the one that runs QEMU. It can read all that is shown. A name or a number
+    #[arg(long, value_name = "USER", value_parser = user_id)]
+    allow_user: Option<u32>,
     #[command(flatten)]
     domain: DomainArg,
 }
 
-pub async fn run(grid: &GridArgs, Args { dir, prefix, domain }: Args) -> anyhow::Result<()> {
+fn user_id(user: &str) -> anyhow::Result<u32> {
+    User::from_name(user)?.map(|user| user.uid.as_raw()).or(user.parse().ok()).context("there is no such user")
+}
+
+pub async fn run(grid: &GridArgs, Args { dir, prefix, allow_user, domain }: Args) -> anyhow::Result<()> {
     let cannot_mount = || format!("cannot mount at {}", dir.display());
     ensure!(dir.read_dir().with_context(cannot_mount)?.next().is_none(), "{}: it is not empty", cannot_mount());
     let (scope, prefix) = (domain.connect_for_content(grid).await?, prefix.unwrap_or_default());
@@ -37,5 +45,5 @@ pub async fn run(grid: &GridArgs, Args { dir, prefix, domain }: Args) -> anyhow:
             Some(()) = async { hangup.as_mut()?.recv().await } => {}
         }
     };
-    gridvault_mount::mount(scope.client, prefix, &dir, end).await.with_context(cannot_mount)
+    gridvault_mount::mount(scope.client, prefix, &dir, allow_user, end).await.with_context(cannot_mount)
 }

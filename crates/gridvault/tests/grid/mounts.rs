@@ -1,6 +1,8 @@
 //! What `gridvault mount` answers to the calls that ordinary tools make.
 
-use crate::{help_desk::MOUNT, odd_files::assert_prints};
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::{harness::Grid, help_desk::MOUNT, odd_files::assert_prints};
 
 #[track_caller]
 fn assert_in_a_mount(before: &str, script: &str, expected: &str) {
@@ -69,4 +71,89 @@ fn while_the_grid_is_down_readers_can_be_killed_and_hold_nobody_up() {
         kill -USR1 $patient; kill -KILL ${readers[@]:0:10}; kill -TERM ${readers[@]:10}; wait ${readers[@]} || :
         kill -CONT $nodes; wait $patient"#;
     assert_in_a_mount(before, script, "cached 3");
+}
+
+#[test]
+fn a_disk_has_its_holes_and_copies_keep_them() {
+    let before = r#"
+        head -c 1M /dev/urandom >disk; truncate -s 1100M disk; head -c 1M /dev/urandom >>disk; truncate -s 2100M disk
+        gridvault secret create key >&2; gridvault put plain disk; gridvault put sealed disk --secret key"#;
+    let script = r#"
+        for disk in m/$KEY/1; do
+            qemu-img map -f raw --output=json $disk | python3 -c 'import json, sys
+for part in json.load(sys.stdin): print(round(part["start"] / 2**20), part["data"])'
+            cp $disk copy; qemu-img compare -q -f raw -F raw disk copy; (($(stat -c %b copy) < 8192)) && echo thin
+        done"#;
+    for (key, flags) in [("plain", ""), ("sealed", "--secret key")] {
+        let before = format!("{before}; KEY={key} MOUNTED='{flags}'");
+        assert_in_a_mount(&before, script, "0 True 1 False 1100 True 1101 False 2100 True thin");
+    }
+}
+
+#[test]
+fn a_random_read_fetches_one_leaf() {
+    let grid = Grid::up("--nodes 12");
+    let carried = grid.slow_link(200_000_000);
+    grid.shell("head -c 64M /dev/urandom >disk && gridvault put vm disk").succeeds();
+    let script = format!(
+        "MOUNTED='--config grid/far.toml'; {MOUNT}
+        for at in $(seq 100); do cmp -i $((at * 37 % 101 * 655360)) -n 4096 disk m/vm/1; done"
+    );
+    if let Some(outcome) = grid.shell_with_mounts(&script) {
+        outcome.succeeds();
+        let bytes = carried.load(Relaxed);
+        assert!((100 * 32_000..100 * 90_000).contains(&bytes), "{bytes}");
+    }
+}
+
+/// That is the order in which `cp` reads them.
+#[test]
+fn the_numbers_of_files_rise_with_their_places() {
+    let before = "mkdir in; seq 500 | split -l1 -d -a3 - in/; gridvault backup tree in";
+    assert_in_a_mount(
+        before,
+        "stat -c '%i %n' m/tree/1/* | sort -n | cut -d' ' -f2 | sort -c && echo sorted",
+        "sorted",
+    );
+}
+
+/// The stranger comes when the kernel has all in its caches.
+#[test]
+fn an_allowed_user_is_let_in_and_no_other() {
+    let before = r#"
+        mkdir in; echo secret >in/file; ln -s file in/link; chmod 600 in/file; setfattr -n user.a -v 1 in/file
+        gridvault backup tree in; MOUNTED='--allow-user 1234'"#;
+    let script = r#"
+        for try in 'ls m' 'ls m/tree/1' 'cat m/tree/1/file' 'stat m/tree/1/file' 'stat m/tree' 'readlink m/tree/1/link' \
+                'getfattr -n user.a m/tree/1/file' 'env -C m/tree/1 true'; do
+            $try >&2; as_user $try >&2; setpriv --reuid 4321 --regid 1234 --clear-groups $try || echo no
+        done
+        exec 3<m/tree/1; setpriv --reuid 4321 cat /proc/self/fd/3/file || as_user cat m/tree/1/file
+        mkdir other; gridvault mount other --allow-user no-such-user || echo $?"#;
+    assert_in_a_mount(before, script, "no no no no no no no no secret 2");
+}
+
+/// The steps of docs/disks.md, with QEMU's block layer in the place of a machine. The guest writes before and after the move.
+#[test]
+fn a_machine_runs_from_its_backup_and_moves_to_its_own_disk() {
+    let before = r#"
+        head -c 8M /dev/urandom >disk; truncate -s 1G disk; head -c 1M /dev/urandom >>disk; gridvault put vms/db/vda disk
+        mkdir images; chown 1234 images; MOUNTED='vms/db/ --allow-user 1234'"#;
+    let script = r#"
+        backup=$PWD/m/vms/db/vda/1; cd images
+        as_user qemu-img create -q -f qcow2 -F raw -b $backup vda.qcow2
+        mkfifo orders; as_user qemu-storage-daemon --blockdev qcow2,node-name=vda,file.driver=file,file.filename=vda.qcow2 \
+            --nbd-server addr.type=unix,addr.path=nbd --export nbd,id=guest,node-name=vda,writable=on \
+            --chardev stdio,id=qmp --monitor qmp <orders >answers & qemu=$!
+        exec 4>orders; order() { echo "$1" >&4; }; await() { until grep -q "$1" answers; do kill -0 $qemu; sleep 0.05; done; }
+        guest() { for disk in 'nbd+unix:///vda?socket=nbd' ../disk; do qemu-io -f raw -c "$1" $disk >&2; done; }
+        order '{"execute": "qmp_capabilities"}'; await return
+        guest 'write -P 1 1000k 99k'
+        order '{"execute": "block-stream", "arguments": {"job-id": "move", "device": "vda"}}'
+        guest 'write -P 2 7M 2M'; await BLOCK_JOB_COMPLETED; grep -c error answers || :
+        umount ../m
+        guest 'write -P 3 500M 4k'; qemu-img compare -f raw -F raw ../disk 'nbd+unix:///vda?socket=nbd'
+        order '{"execute": "quit"}'; wait $qemu
+        qemu-img compare -F qcow2 -f raw ../disk vda.qcow2; (($(stat -c %s vda.qcow2) < 16 << 20)) && echo thin"#;
+    assert_in_a_mount(before, script, "0 Images are identical. Images are identical. thin");
 }
