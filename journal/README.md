@@ -273,6 +273,9 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3921 [A source is read no more than needed](3921-a-source-is-read-no-more-than-needed.md)
 - 3491 [Hard links and holes on shares](3491-hard-links-and-holes-on-shares.md)
 - 3950 [No share is trusted with hard links](3950-no-share-is-trusted-with-hard-links.md)
+- 3951 [A restore that plans](3951-a-restore-that-plans.md)
+- 3952 [Deleting what a version lacks](3952-deleting-what-a-version-lacks.md)
+- 3953 [A mount that a machine can run from](3953-a-mount-for-machines.md)
 - 3492 [A mount's requests wait without a thread](3492-a-mounts-requests-wait-without-a-thread.md)
 - 3494 [An erasure names the versions that keep deleted bytes](3494-an-erasure-names-the-versions-that-keep-deleted-bytes.md)
 - 3520 [A command succeeds only once its rule holds](3520-a-command-succeeds-once-its-rule-holds.md)

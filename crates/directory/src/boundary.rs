@@ -1,6 +1,10 @@
 //! Where a backup that keeps to one file system stops.
 
-use std::{ffi::OsStr, io, os::fd::OwnedFd};
+use std::{
+    ffi::OsStr,
+    io,
+    os::fd::{AsFd, OwnedFd},
+};
 
 use gridvault_os::is_btrfs_snapshot;
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxAttributes, StatxFlags, makedev, statx};
@@ -62,11 +66,11 @@ pub(crate) fn mount_at_a_glimpse(directory: &OwnedFd, name: &OsStr) -> Option<u6
     Glimpse(ask_the_kernel(directory, name)?).mount()
 }
 
-pub(crate) fn is_mounted_file(directory: &OwnedFd, name: &OsStr) -> bool {
+pub(crate) fn is_mounted_file(directory: impl AsFd, name: &OsStr) -> bool {
     ask_the_kernel(directory, name).is_some_and(|about| about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
-fn ask_the_kernel(directory: &OwnedFd, name: &OsStr) -> Option<Statx> {
+fn ask_the_kernel(directory: impl AsFd, name: &OsStr) -> Option<Statx> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
     statx(directory, name, flags, StatxFlags::empty()).ok()
 }

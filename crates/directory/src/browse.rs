@@ -21,11 +21,13 @@ use crate::{
     is_directory,
     layout::Layout,
     live::Live,
+    omissions::Omissions,
 };
 
 const PAGES_IN_A_READ: usize = 32;
 const READS_AT_ONCE: usize = 4;
-/// Some 20 MB.
+/// Some 20 MB. The cache grows to hold the largest directory that has been listed, since `du` and `cp` look its names up in
+/// any order.
 const CACHED_PAGES: NonZero<usize> = NonZero::new(64).unwrap();
 
 /// Returns a range of a backup's stream.
@@ -42,7 +44,7 @@ pub(crate) fn ranges_of(client: &Client, root: &Root) -> Result<ReadRange> {
 /// A version of a directory. Paths are relative to its top, whose own path is empty.
 pub struct Browser {
     layout: Layout,
-    contents_bytes: u64,
+    index_start: u64,
     /// A catalog without an index is one page.
     index: Index,
     /// For each page but the first, the last path before it.
@@ -80,9 +82,9 @@ impl Browser {
 
     pub async fn new(read: ReadRange, stream_bytes: u64) -> Result<Self> {
         let layout = Layout::read(read, stream_bytes).await?;
-        let (index, contents_bytes) = layout.index().await?;
+        let (index, index_start) = layout.index().await?;
         let before = index.bounds[1..index.bounds.len() - 1].iter().map(Bound::path).collect();
-        Ok(Self { layout, contents_bytes, index, before, pages: LruCache::new(CACHED_PAGES).into() })
+        Ok(Self { layout, index_start, index, before, pages: LruCache::new(CACHED_PAGES).into() })
     }
 
     pub async fn entry(&self, path: &Path) -> Result<Option<Entry>> {
@@ -99,7 +101,10 @@ impl Browser {
         let is_all_deeper = |number: usize| {
             pages.start < number && number + 1 < pages.end && child_before(number) == child_before(number + 1)
         };
-        let mut pages = self.load_all(pages.clone().filter(|&number| !is_all_deeper(number)).collect()).boxed();
+        let pages = Vec::from_iter(pages.clone().filter(|&number| !is_all_deeper(number)));
+        let room = CACHED_PAGES.saturating_add(pages.len()).max(self.pages.lock().cap());
+        self.pages.lock().resize(room);
+        let mut pages = self.load_all(pages).boxed();
         let mut children = Vec::new();
         while let Some(page) = pages.try_next().await? {
             let within = page.catalog.entries[page.within(path)].iter();
@@ -123,7 +128,8 @@ impl Browser {
         while let Some((_, entry)) = entries.try_next().await? {
             entry.file().into_iter().for_each(|file| live.add(file.range()));
         }
-        Ok(live.gaps(self.contents_bytes).collect())
+        let omissions = self.layout.omissions(self.index_start).await?;
+        Ok(live.gaps(omissions.map_or(self.index_start, |range| range.start)).collect())
     }
 
     /// All that the backup could not read.
@@ -134,6 +140,13 @@ impl Browser {
             _ => self.index.bounds[last + 1].places,
         };
         decode_missing(&self.layout.get(self.layout.places.start + start..self.layout.places.end).await?)
+    }
+
+    /// `None` if the version does not record them.
+    pub(crate) async fn omissions(&self) -> Result<Option<Omissions>> {
+        let Some(range) = self.layout.omissions(self.index_start).await? else { return Ok(None) };
+        let omissions = postcard::from_bytes(&self.layout.get(range).await?);
+        omissions.map(Some).or(Err(Error::Malformed("its omissions cannot be decoded")))
     }
 
     /// Those that lack more than attributes. Nothing is known of a path that is at or under one of them, and has no entry.

@@ -30,6 +30,14 @@ impl Extents {
             (start..extent.end.min(range.end), place + (start - extent.start))
         })
     }
+
+    /// The parts of the file that hold this range of the stream.
+    pub(crate) fn holding(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_> {
+        let first = self.0.partition_point(|(extent, place)| place + (extent.end - extent.start) <= range.start);
+        self.0[first..].iter().take_while(move |(_, place)| *place < range.end).map(move |(extent, place)| {
+            extent.start + range.start.saturating_sub(*place)..extent.end.min(extent.start + (range.end - place))
+        })
+    }
 }
 
 /// All of a file, with zeros for its holes. No piece is empty.

@@ -219,10 +219,19 @@ impl Rules {
 impl Exclusions {
     /// The patterns are as in a `.gitignore` file in `top`, so the last that matches decides.
     pub fn new(top: &Path, written: impl IntoIterator<Item = Pattern>) -> Result<Self> {
+        Self::of(written.into_iter().map(|pattern| (pattern.translate(top), pattern)))
+    }
+
+    /// Those that have these [translations](Self::translations).
+    pub(crate) fn of_translations(lines: Vec<String>) -> Result<Self> {
+        Self::of(lines.iter().map(|line| (Ok(Some(line.clone())), Pattern::typed(line))))
+    }
+
+    fn of(translated: impl Iterator<Item = (Result<Option<String>, String>, Pattern)>) -> Result<Self> {
         let (mut builder, mut patterns) = (GitignoreBuilder::new("."), Vec::new());
-        for pattern in written {
+        for (translation, pattern) in translated {
             let refuse = |why: String| Error::Pattern(pattern.to_string(), why);
-            let Some(line) = pattern.translate(top).map_err(refuse)? else { continue };
+            let Some(line) = translation.map_err(refuse)? else { continue };
             builder.add_line(None, &line).map_err(|error| refuse(error.to_string()))?;
             patterns.push((pattern, line));
         }

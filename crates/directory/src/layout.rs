@@ -1,4 +1,4 @@
-//! The layout of a directory backup's stream: file data, an index, entries, places, missing files, and a footer.
+//! The layout of a directory backup's stream: file data, omissions, an index, entries, places, missing files, and a footer.
 
 use std::{io, ops::Range};
 
@@ -17,9 +17,11 @@ use crate::{
 /// The start of the root metadata of a directory's backup. The number is the format's version.
 pub const MARK: &[u8] = b"gridvault directory 1";
 const FOOTER_BYTES: u64 = 16;
-/// The entries begin with the top's depth, which is 0. Written in two bytes, it says that an index lies before them. A
-/// reader that knows nothing of that takes the index for data that no file uses.
-const INDEXED: [u8; 2] = [0x80, 0];
+/// The entries begin with the top's depth and the length of its name, which are both 0. Written in two bytes, the first says
+/// that an index lies before them, and the second that the omissions do. A reader that knows nothing of those takes them for
+/// data that no file uses.
+const LONG_ZERO: &[u8] = &[0x80, 0];
+const MAX_OMISSIONS_BYTES: u64 = 64 << 20;
 /// A catalog of so few pages is read as quickly without an index.
 const UNINDEXED_PAGES: u64 = 4;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
@@ -97,18 +99,24 @@ impl Spooled {
         page_bytes: u64,
         has_files: bool,
     ) -> impl Iterator<Item = io::Result<Piece>> {
-        let Self { entries, mut places, mut contents_bytes } = self;
+        let Self { entries, mut places, mut contents_bytes, omissions } = self;
         let findings = Findings { has_no_files: !has_files, ..Findings::default() };
-        let (mut start, mut entries_bytes, mut skipped_bytes) =
-            (vec![Piece::Findings(findings.into()), Piece::Cut], entries.bytes, 0);
-        if let Some(mut index) = index.filter(|_| entries.bytes > UNINDEXED_PAGES * page_bytes) {
-            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += 1);
-            let mut index = postcard::to_stdvec(&index).expect("a vector takes all that it is given");
-            index.extend((index.len() as u64).to_le_bytes());
-            (contents_bytes, entries_bytes, skipped_bytes) =
-                (contents_bytes + index.len() as u64, entries_bytes + 1, 1);
-            start.extend([Piece::Data(index.into()), Piece::Cut, Piece::Data(Bytes::from_static(&INDEXED))]);
+        let index = index.filter(|_| entries.bytes > UNINDEXED_PAGES * page_bytes);
+        let zeros = [index.is_some(), omissions.is_some()].map(|is_there| if is_there { LONG_ZERO } else { &[0] });
+        let (zeros, mut skipped_bytes) = (zeros.concat(), zeros.len());
+        let added_bytes = (zeros.len() - skipped_bytes) as u64;
+        let mut start = vec![Piece::Findings(findings.into()), Piece::Cut];
+        let mut add = |bytes: Bytes| {
+            contents_bytes += bytes.len() as u64;
+            Piece::Data(bytes)
+        };
+        start.extend(omissions.map(|omissions| add(with_length(&omissions))));
+        if let Some(mut index) = index {
+            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += added_bytes);
+            start.extend([add(with_length(&index)), Piece::Cut]);
         }
+        start.push(Piece::Data(zeros.into()));
+        let entries_bytes = entries.bytes + added_bytes;
         places.push([contents_bytes, contents_bytes + entries_bytes].map(u64::to_le_bytes).concat());
         let data = move |chunk: io::Result<Bytes>| Ok(Piece::Data(chunk?.slice(std::mem::take(&mut skipped_bytes)..)));
         let entries = start.into_iter().map(Ok).chain(entries.chunks.into_reader().map(data));
@@ -125,8 +133,15 @@ impl Spooled {
             Ok::<_, Error>(spool)
         };
         let (entries, places) = try_join!(fetch(layout.entries.clone()), fetch(layout.places.clone()))?;
-        Ok(Self { entries, places, contents_bytes: layout.entries.start })
+        Ok(Self { entries, places, contents_bytes: layout.entries.start, omissions: None })
     }
+}
+
+/// A part that is found from its end.
+fn with_length(part: &impl serde::Serialize) -> Bytes {
+    let mut bytes = postcard::to_stdvec(part).expect("a vector takes all that it is given");
+    bytes.extend((bytes.len() as u64).to_le_bytes());
+    bytes.into()
 }
 
 /// A backup's stream, and where the parts of its catalog lie.
@@ -159,19 +174,41 @@ impl Layout {
         Ok(bytes)
     }
 
-    /// The stored index, or else one that makes the whole catalog a page. Also where the contents end.
+    /// The stored index, or else one that makes the whole catalog a page. Also where it begins.
     pub async fn index(&self) -> Result<(Index, u64)> {
         let Range { start, end } = self.entries;
         let (entries, places) = (end - start, self.places.end - self.places.start);
-        if self.get(start..end.min(start + INDEXED.len() as u64)).await? != INDEXED {
+        if !self.marks().await?[0] {
             let bounds = vec![Bound::default(), Bound { entries, places, ..Bound::default() }];
             return Ok((Index { bounds, ..Index::default() }, start));
         }
-        let impossible = || Error::Malformed("its index is impossible");
-        let length = self.get(start.saturating_sub(8)..start).await?;
-        let length = u64::from_le_bytes(length.try_into().map_err(|_| impossible())?);
-        let index_start = (start - 8).checked_sub(length).filter(|_| length <= 2 * entries).ok_or_else(impossible)?;
-        Ok((Index::decode(&self.get(index_start..start - 8).await?, entries, places)?, index_start))
+        let range = self.part_before(start, 2 * entries).await?.ok_or(Error::Malformed("its index is impossible"))?;
+        Ok((Index::decode(&self.get(range.clone()).await?, entries, places)?, range.start))
+    }
+
+    /// The range of the omissions, if they are recorded.
+    pub async fn omissions(&self, index_start: u64) -> Result<Option<Range<u64>>> {
+        if !self.marks().await?[1] {
+            return Ok(None);
+        }
+        let range = self.part_before(index_start, MAX_OMISSIONS_BYTES).await?;
+        range.map(Some).ok_or(Error::Malformed("its omissions are impossible"))
+    }
+
+    /// Whether there is an index, and whether there are omissions.
+    async fn marks(&self) -> Result<[bool; 2]> {
+        let Range { start, end } = self.entries;
+        let first = self.get(start..end.min(start + 2 * LONG_ZERO.len() as u64)).await?;
+        let is_indexed = first.starts_with(LONG_ZERO);
+        Ok([is_indexed, first.get(1 + usize::from(is_indexed)..).is_some_and(|rest| rest.starts_with(LONG_ZERO))])
+    }
+
+    /// The range of the part that ends [`with_length`] at `end`. `None` if that length is impossible.
+    async fn part_before(&self, end: u64, most_bytes: u64) -> Result<Option<Range<u64>>> {
+        let length = self.get(end.saturating_sub(8)..end).await?.try_into().ok().map(u64::from_le_bytes);
+        Ok(length
+            .filter(|&length| length <= most_bytes)
+            .and_then(|length| Some((end - 8).checked_sub(length)?..end - 8)))
     }
 }
 

@@ -25,6 +25,7 @@ mod metadata;
 mod mount_points;
 mod moves;
 mod names;
+mod omissions;
 mod pieces;
 mod predecessors;
 mod privacy;
@@ -61,7 +62,7 @@ pub use exclusions::{Exclusions, MAX_LIST_BYTES, OwnStore, Pattern};
 pub use layout::{MARK, is_directory, is_hollow};
 pub use names::escaped;
 pub use privileges::Privileges;
-pub use restore::{Restored, restore};
+pub use restore::{Progress, RestoreOptions, Restored, delete::to_be_deleted, restore};
 pub use stamps::wait_for_changes;
 
 /// The source under which a mount of backups is listed, and by which a backup knows to leave it out.
@@ -104,6 +105,8 @@ pub enum Error {
     Privileged(PathBuf, usize),
     #[error("{0:?} lets in users whom its original kept out, so nothing is restored; name a new directory instead")]
     TooOpen(PathBuf),
+    #[error("nothing is restored or deleted, since {0}; name another version, or leave --delete out")]
+    ProvesNoAbsence(&'static str),
     #[error("cannot use {0}: {1}")]
     Pattern(String, String),
     #[error(transparent)]

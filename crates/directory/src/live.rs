@@ -23,6 +23,10 @@ impl Live {
         self.0.insert(start, end);
     }
 
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.0.range(..=range.start).next_back().is_some_and(|(_, &end)| end >= range.end)
+    }
+
     pub fn into_ranges(self) -> Vec<Range<u64>> {
         self.0.into_iter().map(|(start, end)| start..end).collect()
     }

@@ -12,7 +12,7 @@ use rustix::{
 
 use crate::{Catalog, Entry, Error, Kind, Result, metadata::SET_ID};
 
-const CAPABILITIES: &[u8] = b"security.capability";
+pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
 
 /// What a restore does with set-id programs, capabilities and devices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

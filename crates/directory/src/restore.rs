@@ -1,5 +1,10 @@
 //! Restores a directory backup. It creates directories from the top down, then files in stream order, then links and
-//! devices, and last sets the directories' modes and times from the bottom up.
+//! devices, and last sets the directories' modes and times from the bottom up. What is right already stays.
+
+pub(crate) mod delete;
+pub(crate) mod draft;
+mod keep;
+pub(crate) mod plan;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -15,8 +20,11 @@ use std::{
 };
 
 use gridvault_api::Root;
-use gridvault_client::Client;
-use gridvault_os::stalls::{unwatched, watched};
+use gridvault_client::{Client, Fingerprinter};
+use gridvault_os::{
+    FileSystem,
+    stalls::{unwatched, watched},
+};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
@@ -28,8 +36,13 @@ use rustix::{
     process::geteuid,
 };
 
+use self::{
+    delete::{Deleter, Spared},
+    keep::{LaterNames, leads_to},
+    plan::Planner,
+};
 use crate::{
-    Browser, Catalog, Choice, Entry, Error, Kind, Privileges, Problem, Result, Time, blocking,
+    Browser, Catalog, Choice, Entry, Error, Kind, OwnStore, Privileges, Problem, Result, Time, blocking,
     catalog::steps,
     cursor::{Cursor, open, open_top},
     metadata::{Handle, in_proc},
@@ -41,18 +54,36 @@ use crate::{
 
 const NO_LINKS: [Errno; 5] = [Errno::XDEV, Errno::PERM, Errno::NOTSUP, Errno::NOSYS, Errno::MLINK];
 
+#[derive(Debug, Default)]
+pub struct RestoreOptions {
+    pub privileges: Privileges,
+    /// Also [removes](delete) what the version lacks, but not the grid's own folder, which this recognizes.
+    pub delete: Option<Arc<dyn OwnStore>>,
+}
+
+/// Counts the bytes of files.
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub done: AtomicU64,
+    /// Those of them that were in the directory already.
+    pub found: AtomicU64,
+}
+
 #[derive(Debug)]
 pub struct Restored {
     /// The number of entries of every kind, not counting the top directory.
     pub files: usize,
+    /// Counted like `files`.
+    pub deleted: usize,
     pub problems: Vec<Problem>,
     /// What should have been restored too, but could not be read when the backup was made.
     pub missing: Vec<Problem>,
 }
 
-/// Restores what lies at `paths` in the backup to the same paths under `target`, and counts the bytes in `written`.
+/// Restores what lies at `paths` in the backup to the same paths under `target`.
 ///
-/// Whatever has the name of a restored file is replaced. All else that is in `target` stays. If `target` exists, it
+/// Whatever differs from the entry of its name is replaced. All else that is in `target` stays, unless it is to be
+/// deleted. If `target` exists, it
 /// keeps its own owner, mode and attributes: it may be a shared directory such as `/tmp`. But it must not let in
 /// users whom the backup's top kept out. All that is restored is durable when this returns.
 pub async fn restore(
@@ -60,10 +91,16 @@ pub async fn restore(
     root: &Root,
     target: &Path,
     paths: &[PathBuf],
-    privileges: Privileges,
-    written: Arc<AtomicU64>,
+    RestoreOptions { privileges, delete }: RestoreOptions,
+    progress: Arc<Progress>,
 ) -> Result<Restored> {
-    let Choice { mut catalog, chosen: ranges, missing } = Browser::open(client, root).await?.choose(paths).await?;
+    let browser = Browser::open(client, root).await?;
+    let spared = match delete {
+        Some(own_store) => Some(Spared::by(&browser, root, own_store).await?),
+        None => None,
+    };
+    let Choice { mut catalog, chosen: ranges, missing } = browser.choose(paths).await?;
+    drop(browser);
     let (client, root, target) = (client.clone(), root.clone(), target.to_owned());
     // The thread runs on if this future is dropped, but only until the process ends.
     let when_dropped = ReadOnly::default();
@@ -83,7 +120,7 @@ pub async fn restore(
             top: open_top(&target)?,
             kept_mode,
             partly_read: missing.iter().map(|lost| steps(&lost.path).collect()).collect(),
-            written,
+            progress,
             problems: Mutex::default(),
             failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
@@ -93,14 +130,18 @@ pub async fn restore(
             destination.refuse_strangers(&target, chosen.clone())?;
         }
         ways.iter().try_for_each(|&index| destination.keep_private(&target, index))?;
-        destination.restore(&client, &root, &ranges, &read_only)?;
-        let mut problems = destination.problems.into_inner();
+        let deleter = spared.as_ref().map(|it| Deleter::new(&destination.top, &destination.catalog, it, None));
+        let mut deleter = deleter.transpose()?;
+        destination.restore(&client, &root, &ranges, &read_only, deleter.as_mut())?;
+        let (deleted, mut problems) = deleter.map(|it| (it.deleted, it.problems)).unwrap_or_default();
+        problems.extend(destination.problems.into_inner());
         let torn = chosen.clone().filter(|&index| destination.catalog.entries()[index].is_torn);
         let why = "it kept changing while it was backed up, so it may be a mixture";
         problems.extend(torn.map(|index| Problem::warning(&destination.catalog.path(index), why)));
         problems.sort_by(|a, b| a.path.cmp(&b.path));
         let unmade = destination.failed.into_inner();
-        Ok(Restored { files: chosen.filter(|index| *index > 0 && !unmade.contains(index)).count(), problems, missing })
+        let files = chosen.filter(|index| *index > 0 && !unmade.contains(index)).count();
+        Ok(Restored { files, deleted, problems, missing })
     };
     blocking(|| watched("", restoring)).await
 }
@@ -167,12 +208,19 @@ impl Drop for ReadOnly {
 }
 
 impl Target {
-    fn restore(&self, client: &Client, root: &Root, chosen: &[Range<usize>], read_only: &ReadOnly) -> Result<()> {
+    fn restore(
+        &self,
+        client: &Client,
+        root: &Root,
+        ranges: &[Range<usize>],
+        read_only: &ReadOnly,
+        mut deleter: Option<&mut Deleter>,
+    ) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // Create the missing parents of the chosen paths. Those that exist are left as they are.
-        let above = BTreeSet::from_iter(chosen.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
-        let chosen = chosen.iter().cloned().flatten();
+        let above = BTreeSet::from_iter(ranges.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
+        let chosen = ranges.iter().cloned().flatten();
         let top = Arc::new(self.top.try_clone()?);
         let reopen = |index, directory: &OwnedFd| {
             let reopened = |mode| Reopened { top: top.clone(), path: self.catalog.path(index), mode };
@@ -223,11 +271,17 @@ impl Target {
                     .apply(&Entry { mode: entries[index].mode | 0o700, ..entries[index].clone() });
             }
         }
-        unwatched(|| write_files(self, client, root, files))?;
+        deleter.iter_mut().for_each(|deleter| deleter.clear_the_way(ranges));
+        let mut later_names = LaterNames::new();
+        links.iter().for_each(|&(index, first)| later_names.entry(first).or_default().push(index));
+        let (reader, fingerprinter) = (&client.open(root), Fingerprinter::new(&rand::random::<[u8; 32]>()));
+        let planner = Planner { target: self, reader, threads: &threads, later_names: &later_names, fingerprinter };
+        unwatched(|| write_files(&planner, files))?;
         if !links.is_empty() {
             // A link may replace a file, so its data must be durable first.
             self.sync()?;
         }
+        others.retain(|&index| self.kept_mode.is_none() || !self.keep_other(&mut cursor, index, &later_names));
         others.into_iter().for_each(|index| self.note(index, self.make_other(&mut cursor, index)));
         let (mut source, mut copies) = (Cursor::new(&self.top), Vec::new());
         for (index, first) in links {
@@ -237,9 +291,19 @@ impl Target {
                 outcome => self.note(index, outcome.map(drop)),
             }
         }
-        unwatched(|| write_files(self, client, root, copies))?;
+        unwatched(|| write_files(&planner, copies))?;
         for names in by_directory.chunk_by(|&a, &b| self.catalog.parent(a) == self.catalog.parent(b)) {
             self.note_merged_names(&mut cursor, names);
+        }
+        if let Some(deleter) = deleter {
+            // What the version lacks may be the only copy of what has failed, or is not yet durable.
+            if self.problems.lock().iter().any(Problem::is_missing) {
+                let why = "what the version lacks is not deleted, since not all of it has been restored";
+                self.problems.lock().push(Problem::warning("".as_ref(), why));
+            } else {
+                self.sync()?;
+                deleter.delete_others(ranges);
+            }
         }
         levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
         let unclosed = read_only.close();
@@ -361,6 +425,11 @@ impl Target {
             return Err(io::Error::other(format!("it is a link to {:?}, which failed", self.catalog.path(first))));
         }
         let ((directory, entry), (source, original)) = (self.locate(cursor, index)?, self.locate(source, first)?);
+        let is_linked =
+            |file| leads_to(directory, entry.os_name(), &file) && FileSystem::of(source).keeps_true_inodes();
+        if statat(source, original.os_name(), AtFlags::SYMLINK_NOFOLLOW).is_ok_and(is_linked) {
+            return Ok(true);
+        }
         let link = |name: &OsStr| linkat(source, original.os_name(), directory, name, AtFlags::empty());
         match replace(directory, entry.os_name(), link, Ok) {
             // The names now lie on two file systems, or on one that has no hard links, or not so many.

@@ -35,6 +35,7 @@ use crate::{
     links,
     metadata::{Handle, describe, describe_stamp, has_proc},
     moves::Moves,
+    omissions::Omissions,
     stamps::{is_from_a_clock, is_in_tick, with_extents},
     tape::Tape,
     trust::{FROZEN, Volumes},
@@ -309,7 +310,7 @@ impl Scan<'_> {
     }
 
     fn leave_empty(&self, path: &Path, why: &str) {
-        self.problems.lock().push(Problem::warning(path, format_args!("what it holds is left out, since {why}")));
+        self.problems.lock().push(Problem::warning(path, format_args!("{}, since {why}", Omissions::UNENTERED)));
     }
 
     /// Records an error as a loss, unless the name has gone. That has changed its directory, so another scan follows.

@@ -22,11 +22,12 @@ use crate::{
     metadata::describe_stamp,
     mount_points,
     moves::{Inode, Moved, Moves, wait_for_reports_along},
+    omissions::Omissions,
     pieces::Sender,
     read::read_all,
     readings::Readings,
     scan::scan,
-    spooled::Spooler,
+    spooled::{Spooled, Spooler},
     stamps::{Stamps, wait_out_ticks},
     tape::Tape,
 };
@@ -277,7 +278,8 @@ impl Source {
             Problem::new(Severity::Doubt, "".as_ref(), format_args!("{what} ({why}); if none is, pass --allow-empty"))
         });
         self.sender.blocking_send(vec![Piece::Findings(findings.into())])?;
-        self.sender.end_with(catalog.finish(self.sent_bytes, missing))?;
+        let omissions = Some(Omissions::of(&self.options.exclusions, &problems));
+        self.sender.end_with(Spooled { omissions, ..catalog.finish(self.sent_bytes, missing) })?;
         problems.extend(unchecked);
         Ok(Totals { files: kept - 1, problems, ..self.totals })
     }
@@ -296,8 +298,9 @@ fn why_uncertain(restless: &BTreeSet<PathBuf>) -> String {
         more => format!("in {named:?} and {more} more, which cannot be watched"),
     };
     format!(
-        "names kept changing {place}, so what was moved may be missing; back up a snapshot, or accept that with \
-         --allow-changing. On a local disk it also helps to be root, or to raise fs.inotify.max_user_watches"
+        "{} {place}, so what was moved may be missing; back up a snapshot, or accept that with \
+         --allow-changing. On a local disk it also helps to be root, or to raise fs.inotify.max_user_watches",
+        Omissions::RESTLESS
     )
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::{
     Encoded, Entry, Error, Problem, Result,
     catalog::{Decoder, Encoder, UNDECODABLE, decode_missing},
+    omissions::Omissions,
     tape::Tape,
 };
 
@@ -20,6 +21,8 @@ pub(crate) struct Spooled {
     pub entries: Spool,
     pub places: Spool,
     pub contents_bytes: u64,
+    /// Only for writing.
+    pub omissions: Option<Omissions>,
 }
 
 #[derive(Default)]

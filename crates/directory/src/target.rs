@@ -6,7 +6,7 @@ use std::{
     io,
     os::fd::{BorrowedFd, OwnedFd},
     path::PathBuf,
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
 };
 
 use gridvault_os::{FileSystem, stalls::unwatched};
@@ -20,7 +20,11 @@ use crate::{
     Catalog, Entry, Problem,
     cursor::{Cursor, open},
     metadata::{Handle, has_proc, in_proc},
+    restore::{Progress, draft::Draft},
 };
+
+/// The kind of error after which a file's draft stays.
+pub(crate) const DOWNLOAD_FAILED: io::ErrorKind = io::ErrorKind::ConnectionAborted;
 
 pub(crate) struct Target {
     pub catalog: Catalog,
@@ -29,7 +33,7 @@ pub(crate) struct Target {
     pub kept_mode: Option<Mode>,
     /// The paths of which the backup could not read all, and so may lack attributes.
     pub partly_read: HashSet<PathBuf>,
-    pub written: Arc<AtomicU64>,
+    pub progress: Arc<Progress>,
     pub problems: Mutex<Vec<Problem>>,
     /// The entries that have failed, or are left out.
     pub failed: Mutex<HashSet<usize>>,
@@ -77,11 +81,12 @@ impl Target {
     }
 }
 
-/// Creates a regular file under `name`, like [`replace`]. Where the system allows, the file has no name until it is
-/// complete, so a restore that is killed leaves no part of a file behind.
+/// Creates a regular file under `name`, like [`replace`]. Where the system allows, the file does not have the name
+/// until it is complete, so a restore that is killed leaves no part of a file behind but a `draft`.
 pub(crate) fn replace_file(
     directory: BorrowedFd,
     name: &OsStr,
+    draft: Option<Draft>,
     fill: impl FnOnce(OwnedFd) -> io::Result<OwnedFd>,
 ) -> io::Result<()> {
     // An old file must outlast a power cut until the new one does. And only `fsync` reaches every kind of server.
@@ -95,13 +100,20 @@ pub(crate) fn replace_file(
         }
     };
     // Without `/proc`, an ordinary user cannot give an open file a name.
-    let unnamed = has_proc().then(|| open(directory, ".".as_ref(), OFlags::WRONLY | OFlags::TMPFILE));
-    let Some(Ok(unnamed)) = unnamed else {
-        let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
+    let taken = draft.as_ref().filter(|_| has_proc()).and_then(Draft::take);
+    let is_taken = taken.is_some();
+    let make_unnamed = || has_proc().then(|| open(directory, ".".as_ref(), OFlags::RDWR | OFlags::TMPFILE))?.ok();
+    let Some(unnamed) = taken.or_else(make_unnamed) else {
+        let create = |name: &OsStr| open(directory, name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL);
         return replace(directory, name, create, |made| fill(made).map(drop));
     };
-    let complete = fill(unnamed)?;
-    replace(directory, name, |name| linkat(CWD, in_proc(&complete), directory, name, AtFlags::SYMLINK_FOLLOW), Ok)
+    let draft = draft.filter(|draft| is_taken || draft.begin(&unnamed));
+    let _lock = draft.as_ref().map(|_| unnamed.try_clone()).transpose()?;
+    let outcome = fill(unnamed).and_then(|complete| {
+        replace(directory, name, |name| linkat(CWD, in_proc(&complete), directory, name, AtFlags::SYMLINK_FOLLOW), Ok)
+    });
+    draft.filter(|_| !outcome.as_ref().is_err_and(|it| it.kind() == DOWNLOAD_FAILED)).inspect(Draft::remove);
+    outcome
 }
 
 /// Creates a file under `name`. An existing file is never written to, and stays until its replacement is complete.

@@ -6,6 +6,7 @@
 up first
 mkdir -p in/sealed; head -c 20M /dev/urandom >in/sealed/file; chmod 555 in/sealed; chown -R 1234:1234 in
 must gridvault backup tree in
+rm in/sealed/file
 must install -m 644 "$GRIDVAULT_CONFIG" user.toml
 must install "$GRIDVAULT_BIN" program
 restore=(setpriv --reuid 1234 --regid 1234 --clear-groups ./program --config user.toml restore tree in sealed/file)

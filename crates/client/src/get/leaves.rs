@@ -42,9 +42,12 @@ pub(super) struct Names {
 }
 
 impl Leaf {
-    /// Whether the leaf has exactly this content. It says no if the version does not record the leaf's hash.
+    /// Whether the leaf has exactly this content. It says no for a delta whose hash the version does not record.
     pub fn holds(&self, content: &[u8]) -> bool {
-        content.len() as u64 == self.part.child.subtree.bytes && self.id == Some(self.names.sealer.id(content))
+        let sealer = &self.names.sealer;
+        let gives_its_block = || sealer.remake(self.part.child, content.to_vec().into()).is_some();
+        content.len() as u64 == self.part.child.subtree.bytes
+            && self.id.map_or_else(gives_its_block, |id| id == sealer.id(content))
     }
 
     /// Like [`Self::holds`] for zeros, without hashing them for each leaf. It says no unless the leaf has whole pages.

@@ -70,6 +70,11 @@ pub fn pace(bytes: u64, time: Duration) -> String {
     format!("{} in {seconds:.1} s ({}/s)", size(bytes), size((bytes as f64 / seconds.max(1e-3)) as u64))
 }
 
+/// What a restore's summary adds for the bytes that it did not have to fetch.
+pub fn found(bytes: u64) -> String {
+    if bytes == 0 { String::new() } else { format!(", of which {} was there already", size(bytes)) }
+}
+
 /// Such as `1 node` and `2 nodes`.
 pub fn count(number: usize, thing: &str) -> String {
     format!("{number} {thing}{}", if number == 1 { "" } else { "s" })

@@ -1,7 +1,7 @@
 //! `gridvault get`: restores a backup, or a byte range of it, to a file, a block device or stdout.
 
 use std::{
-    fs::{self, File, Metadata, Permissions},
+    fs::{self, File, Metadata, OpenOptions, Permissions},
     io::{self, Seek, SeekFrom},
     ops::Range,
     os::{
@@ -32,7 +32,8 @@ use tempfile::TempPath;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 use super::{
-    console::{self, named, note, pace},
+    console::{self, found, named, note, pace},
+    in_place,
     signals::interruption,
     sparse::{Destination, SparseWriter},
     stalls::{touch, unless_stalled},
@@ -45,7 +46,7 @@ use crate::{connect::GridArgs, stdio};
 const NAMES_OF_STDOUT: [&str; 4] = ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"];
 /// As in the kernel.
 const MAX_LINKS: usize = 40;
-const FLUSH_EVERY_BYTES: u64 = 16 << 20;
+pub const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,6 +59,10 @@ pub struct Args {
     /// Only bytes A to B, both included and counted from 0, as in HTTP; `A-` is all from A, and `-N` the last N
     #[arg(long, value_name = "A-B", allow_hyphen_values = true)]
     range: Option<ByteRange>,
+    /// Write into FILE as it is, and fetch only what differs from it. So a `get` that was interrupted goes on where it was.
+    /// Until it has ended, FILE is neither the old nor the new content
+    #[arg(long, requires = "file", conflicts_with = "range")]
+    in_place: bool,
     #[command(flatten)]
     last_known: LastKnownArg,
     #[command(flatten)]
@@ -75,13 +80,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
     let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
     let bytes = range.end - range.start;
-    let download = client.get(&root, range);
+    let (download, timeout) = (|| client.get(&root, range), client.options().timeout);
     let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
-        Some(path) => to_file(download, bytes, &path, client.options().timeout).await,
-        None => copy(download, bytes, stdio::stdout()?, Destination::Stream).await.map(drop),
+        Some(path) if args.in_place => in_place::restore(client.open(&root), bytes, &path, timeout).await,
+        None if args.in_place => bail!("--in-place needs a file or a block device, and not stdout"),
+        Some(path) => to_file(download(), bytes, &path, timeout).await.map(|()| 0),
+        None => copy(download(), bytes, stdio::stdout()?, Destination::Stream).await.map(|_| 0),
     };
-    restored.with_context(|| format!("cannot restore {}", named(&root)))?;
-    note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));
+    let found = found(restored.with_context(|| format!("cannot restore {}", named(&root)))?);
+    note(format_args!("Restored {}: {}{found}", named(&root), pace(bytes, started.elapsed())));
     ensure!(!root.is_incomplete(), "{} lacks something that its writer could not read", named(&root));
     Ok(())
 }
@@ -123,7 +130,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
 }
 
 /// Makes the file's new link durable. A folder that may be written but not read is synced with its whole file system.
-fn sync_name(file: &File, folder: &Path) -> io::Result<()> {
+pub fn sync_name(file: &File, folder: &Path) -> io::Result<()> {
     file.sync_all()?;
     File::open(folder).map_or_else(|_| Ok(syncfs(file)?), |folder| folder.sync_all())
 }
@@ -151,12 +158,18 @@ fn follow_links(mut path: PathBuf) -> anyhow::Result<PathBuf> {
 
 /// Overwrites the first `bytes` of a block device, and leaves the rest of it as it is.
 async fn to_device(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
+    let device = open_device(File::options().write(true), path, bytes)?;
+    Ok(copy(download, bytes, device, Destination::Device).await?.sync_all()?)
+}
+
+/// Fails unless the block device has room for `bytes`.
+pub fn open_device(options: &mut OpenOptions, path: &Path, bytes: u64) -> anyhow::Result<File> {
     // With `O_EXCL`, the kernel refuses a device that is mounted or otherwise in use.
-    let mut device = File::options().write(true).custom_flags(O_EXCL).open(path)?;
+    let mut device = options.custom_flags(O_EXCL).open(path)?;
     let capacity = device.seek(SeekFrom::End(0))?;
     ensure!(bytes <= capacity, "the device holds {capacity} bytes, and the backup has {bytes}; nothing is written");
     device.rewind()?;
-    Ok(copy(download, bytes, device, Destination::Device).await?.sync_all()?)
+    Ok(device)
 }
 
 fn temporary_names() -> tempfile::Builder<'static, 'static> {
@@ -237,7 +250,7 @@ async fn copy(mut download: Download, bytes: u64, file: File, destination: Desti
 
 /// Starts writeback early, so that the disk works during the restore and not only at the final sync. Errors are ignored
 /// here, because that sync reports them.
-fn start_flushing(file: &File, range: Range<u64>) {
+pub fn start_flushing(file: &File, range: Range<u64>) {
     let (start, length) = (range.start as i64, (range.end - range.start) as i64);
     let _ = posix_fadvise(file, start, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }

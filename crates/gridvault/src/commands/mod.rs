@@ -12,6 +12,7 @@ mod export;
 mod files;
 mod get;
 mod hook;
+mod in_place;
 pub mod job;
 mod list;
 mod lock;

@@ -2,12 +2,10 @@
 
 use std::{
     io::Write,
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Instant,
 };
 
@@ -15,16 +13,16 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use gridvault_api::{Key, Root};
 use gridvault_client::Client;
-use gridvault_directory::{Browser, Privileges, content};
+use gridvault_directory::{Browser, Privileges, Progress, RestoreOptions, content, escaped, to_be_deleted};
 
 use super::{
     backup::{report, report_missing},
-    console::{self, count, named, note, pace},
+    console::{self, count, found, named, note, pace},
     signals::interruption,
     stalls::unless_stalled,
     target::{DomainArg, LastKnownArg, VersionArg},
 };
-use crate::{connect::GridArgs, stdio};
+use crate::{connect::GridArgs, local::OwnFolder, stdio};
 
 const ONE_FILE: &str =
     "name one regular file, since anything else cannot be restored to stdout; write ./- for a directory of that name";
@@ -33,7 +31,7 @@ const ONE_FILE: &str =
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// Where to restore it. Files of the same names are replaced, and all others stay. If it exists, it keeps its owner
+    /// Where to restore it. Files of the same names are replaced if they differ, and all others stay. If it exists, it keeps its owner
     /// and its mode. If that lets in users whom the original kept out, it is made private if empty, and else refused.
     /// With `-`, one file goes to stdout
     dir: PathBuf,
@@ -43,6 +41,13 @@ pub struct Args {
     paths: Vec<PathBuf>,
     #[command(flatten)]
     version: VersionArg,
+    /// Also remove what the version lacks, except what its backup left out and what lies in another file system. With
+    /// PATHs, only in those. A version that is incomplete, or does not record what was left out, is refused
+    #[arg(long)]
+    delete: bool,
+    /// List what --delete would remove, and change nothing
+    #[arg(long, requires = "delete")]
+    dry_run: bool,
     /// What to do with set-id programs, capabilities and devices [default: keep them if this token wrote the version,
     /// and else restore nothing]
     #[arg(long, value_name = "WHAT")]
@@ -64,9 +69,10 @@ enum SetId {
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let is_to_stdout = args.dir.as_os_str() == "-";
     ensure!(!is_to_stdout || args.paths.len() == 1, ONE_FILE);
+    ensure!(!is_to_stdout || !args.delete, "--delete needs a directory; write ./- for one of that name");
     let scope = args.domain.connect_for_content(grid).await?;
     let client = &scope.client;
-    let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
+    let (started, progress) = (Instant::now(), Arc::<Progress>::default());
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     scope.check_seal(&root)?;
     if is_to_stdout {
@@ -74,35 +80,72 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             .await
             .with_context(|| format!("cannot restore from {}", named(&root)));
     }
-    let bar = console::bar(args.paths.is_empty().then_some(root.bytes));
+    let total_bytes = args.paths.is_empty().then_some(root.bytes);
     let paths = if args.paths.is_empty() { vec![PathBuf::new()] } else { args.paths };
+    let own_folder = Arc::new(OwnFolder { top: args.dir.clone(), config: scope.config.clone() });
+    if args.dry_run {
+        return dry_run(client, &root, &args.dir, &paths, own_folder).await;
+    }
+    let bar = console::bar(total_bytes);
     let privileges = match args.set_id {
         Some(SetId::Keep) => Privileges::Keep,
         Some(SetId::Drop) => Privileges::Drop,
         None if root.is_written_by(scope.config.grant().map_or(root.token, |grant| grant.serial)) => Privileges::Keep,
         None => Privileges::Refuse,
     };
-    let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, privileges, written.clone());
+    let options = RestoreOptions { privileges, delete: args.delete.then_some(own_folder as _) };
+    let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, options, progress.clone());
     let restoring = async {
         tokio::select! {
             why = interruption()? => Err(why),
             restored = unless_stalled(&args.dir, client.options().timeout, restoring) => restored,
         }
     };
-    let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
+    let restored = console::showing(bar, |bar| bar.set_position(progress.done.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;
     report_missing(&restored.missing);
     let failed = report(&restored.problems);
-    ensure!(failed == 0, "{} of {} could not be restored", count(failed, "file"), named(&root));
-    let (files, pace) = (count(restored.files, "file"), pace(written.load(Relaxed), started.elapsed()));
-    note(format_args!("Restored {}: {files} with {pace}", named(&root)));
+    if args.delete {
+        note(format_args!("Deleted {} that the version lacks", count(restored.deleted, "file")));
+    }
+    let or_deleted = if args.delete { " or deleted" } else { "" };
+    ensure!(failed == 0, "{} of {} could not be restored{or_deleted}", count(failed, "file"), named(&root));
+    let (files, pace) = (count(restored.files, "file"), pace(progress.done.load(Relaxed), started.elapsed()));
+    note(format_args!("Restored {}: {files} with {pace}{}", named(&root), found(progress.found.load(Relaxed))));
     ensure!(
         restored.missing.is_empty(),
         "{} lacks {} that could not be read when it was made; `gridvault ls --versions` shows which are complete",
         named(&root),
         count(restored.missing.len(), "file")
     );
+    Ok(())
+}
+
+async fn dry_run(
+    client: &Client,
+    root: &Root,
+    dir: &Path,
+    paths: &[PathBuf],
+    own: Arc<OwnFolder>,
+) -> anyhow::Result<()> {
+    let (sender, mut doomed) = tokio::sync::mpsc::channel(1024);
+    let tell = move |path: &Path| drop(sender.blocking_send(escaped(path.as_os_str().as_bytes())));
+    let finding = unless_stalled(dir, client.options().timeout, to_be_deleted(client, root, dir, paths, own, tell));
+    let printing = async {
+        let mut files = 0;
+        while let Some(path) = doomed.recv().await {
+            console::print(path)?;
+            files += 1;
+        }
+        anyhow::Ok(files)
+    };
+    let (problems, files) = futures::future::try_join(finding, printing)
+        .await
+        .with_context(|| format!("cannot compare {} with {}", named(root), dir.display()))?;
+    let failed = report(&problems);
+    note(format_args!("Would delete {} that {} lacks", count(files, "file"), named(root)));
+    ensure!(failed == 0, "{} could not be looked into", count(failed, "file"));
     Ok(())
 }
 

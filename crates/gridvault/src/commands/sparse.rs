@@ -58,7 +58,7 @@ pub enum Destination {
     Stream,
     /// An empty file. Zeros are skipped.
     NewFile,
-    /// A block device, which holds old data. It is told to zero the range, and if it cannot, zeros are written.
+    /// A block device, or a file, that holds old data. It is told to zero the range, and if it cannot, zeros are written.
     Device,
 }
 
@@ -98,10 +98,21 @@ impl SparseWriter {
         self.write_slices(&mut slices)
     }
 
-    pub fn finish(mut self) -> io::Result<File> {
+    /// Leaves what lies before `position` as it is.
+    pub fn skip_to(&mut self, position: u64) -> io::Result<()> {
+        self.flush()?;
+        self.position = self.file.seek(SeekFrom::Start(position))?;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         let mut slices = Vec::new();
         self.end_zeros(&mut slices)?;
-        self.write_slices(&mut slices)?;
+        self.write_slices(&mut slices)
+    }
+
+    pub fn finish(mut self) -> io::Result<File> {
+        self.flush()?;
         if self.destination == Destination::NewFile {
             self.file.set_len(self.position)?;
         }

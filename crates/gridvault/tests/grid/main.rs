@@ -46,6 +46,7 @@ mod restoring;
 mod resuming;
 mod retention_nights;
 mod returning;
+mod rolling_back;
 mod roots;
 mod s3;
 mod sealed;

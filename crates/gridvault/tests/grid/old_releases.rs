@@ -38,6 +38,14 @@ fn a_grid_of_128ae735_opens_whole() {
 }
 
 #[test]
+fn a_directory_of_an_earlier_release_deletes_nothing() {
+    let grid = unpacked("c8cf75b0");
+    grid.shell("gridvault local up --dir grid").succeeds();
+    let refused = grid.run("restore acme/home out --delete").exits(1);
+    assert!(refused.stderr.contains("does not record what its backup left out"), "{}", refused.stderr);
+}
+
+#[test]
 fn clocks_that_are_ahead_at_the_first_start_after_an_upgrade_end_no_lock() {
     let grid = unpacked("128ae735");
     grid.shell(&format!("{} FAKETIME=+210y gridvault local up --dir grid", faketime())).succeeds();

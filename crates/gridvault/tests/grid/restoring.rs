@@ -179,7 +179,7 @@ fn two_stars_cross_slashes_also_inside_a_name() {
 fn an_interrupted_restore_leaves_read_only_folders_read_only() {
     let script = r#"
         mkdir -p in/sealed; head -c 20M /dev/urandom >in/sealed/file; chmod 555 in in/sealed; chown -R 1234:1234 in
-        gridvault backup tree in; install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .
+        gridvault backup tree in; install -m 644 $GRIDVAULT_CONFIG user.toml; cp $(which gridvault) .; rm in/sealed/file
         setpriv --reuid 1234 --regid 1234 --clear-groups ./gridvault --config user.toml restore tree in sealed/file --limit 50KiB &
         until ls -l /proc/$!/fd | grep 'sealed/' >&2; do kill -0 $!; sleep 0.1; done
         kill $!; wait $! || echo $?; stat -c %a in in/sealed"#;

@@ -1,0 +1,22 @@
+# 3951. A restore that plans
+
+**The problem.** `restore` fetched, wrote and synced every file, whatever was there. One changed file cost the whole tree, and an
+interrupted restore or `get` began again.
+
+**The design** has three steps. *Plan:* walk the version's pointer blocks, hash what the existing files hold at each leaf's place,
+and note the ranges that agree. *Keep* the files that agree throughout. *Write* the others, from one download of all missing ranges
+and from the old files. `get --in-place` is the same plan with one file, which is written where it differs.
+
+| Question | Options | Choice |
+|---|---|---|
+| What shows that a file is right? | Size and time; a hash of each file in the catalog; the leaves' hashes | The leaves'. Ransomware can keep times. A hash for each file costs every backup CPU and 32 bytes a file that do not compress, and helps neither old versions nor large files with small changes. |
+| Patch a differing file, or replace it? | Patching needs no room | Replace. The old file stays until the new one is durable, and nothing is written through a hard link to the outside. |
+| The old file changes between its hashing and its copying | Hold the bytes in memory; keep every leaf's hash; go by its ctime; a keyed fingerprint of each 2 MiB | The fingerprint: 40 bytes for 2 MiB. If it fails, that range is fetched. A ctime misses `mmap`, and the file may be another user's. |
+| A right file has the wrong owner, or more links | `chown` it; copy it | Copy. Its old owner may still have it open, and a link may lead outside. Only mode and time are mended in place. |
+| A tree is one large file, and is killed at 90% | Nothing is left, as before; leave a draft | A file of 16 MiB or more is linked as `.gridvault-HASH.partial` while it is written, under `flock`. It is still published from its descriptor, so two restores cannot swap their files. |
+
+**What it cannot do.** Small files share leaves, so one that differs costs a leaf. A leaf with dead bytes of a former file cannot be
+judged at all, and is fetched: its files are then compared, and not written. Moved files and shifted data are not searched for.
+
+**A wrong guess:** that a sealed leaf's id is always in a list. The property test found a right file that was rewritten. Without a list
+the local bytes are now sealed again, which gives the same block.
