@@ -13,8 +13,10 @@ the second site's own policy would do the deleting. The changelog asked for an o
 The mark never changes from proved to unproved, so the check needs no ticket of its own. A mirror is exempt, since it only follows
 what its source has deleted.
 
-An old `sync` shows by leaving `awaits_source` out, and its copies then await their source. An upgraded one vouches for them, unless
-the original is unproved and the copy is not. A tombstone does not keep that mark, so an unproved version's no longer vouches.
+An old `sync` shows by leaving `awaits_source` out. The first cure (38b2e8fc) let its copies await their source, and needed two more
+rules so that nobody vouched for one whose original was unproved. It was not enough: that `sync` also judges the target's policy itself,
+so with `--keep-last 1` it copied only the cut dump, and exited 0. Hiding the policies from it would have falsified its `domain list`.
+So its copies are now refused, and the three rules are gone.
 
-**The price.** Behind an old `sync`, a second site's policy deletes nothing for the new copies. And the old `expire` exits 77 for a
-series whose newest versions are unproved, even where proved ones alone would have justified the deletion.
+**The price.** The machine that runs `sync` must be upgraded with the second site. And the old `expire` exits 77 for a series whose
+newest versions are unproved, even where proved ones alone would have justified the deletion.

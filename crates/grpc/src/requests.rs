@@ -72,9 +72,9 @@ impl Wire for RootRequest {
 fn take_action(request: &mut proto::WriteRootRequest) -> Result<Action> {
     let invalid = |why: &str| Err(Error::Invalid(why.into()));
     let knows_proof = request.retain.iter().flat_map(|it| &it.facts).any(|facts| facts.awaits_source.is_some());
-    let mut retain: Option<Retention> = Wire::decode(request.retain.take())?;
-    if let Some(Retention { facts, .. }) = &mut retain {
-        facts.awaits_source |= facts.origin.is_some() && !knows_proof;
+    let retain: Option<Retention> = Wire::decode(request.retain.take())?;
+    if !knows_proof && retain.as_ref().is_some_and(|it| it.facts.origin.is_some()) {
+        return invalid("this client would copy an unproved version as a good one; upgrade the client");
     }
     let lock: Option<(Option<Version>, Until)> = Wire::decode(request.lock.take())?;
     let delete = request.delete.map(|delete| match delete {
@@ -152,8 +152,7 @@ mod tests {
             retention.facts.origin = is_copied.then(|| origin.into());
             let mut message = encoded(retention.into());
             message.retain.as_mut().unwrap().facts.as_mut().unwrap().awaits_source.take_if(|_| is_old);
-            let request = RootRequest::decode(message).unwrap();
-            assert_eq!(request.retention().unwrap().facts.awaits_source, is_old && is_copied);
+            assert_eq!(RootRequest::decode(message).is_err(), is_old && is_copied);
         }
     }
 

@@ -81,9 +81,8 @@ impl Run<'_> {
         let buried = self.source.unless_down(asking).await?.unwrap_or_default();
         // A tombstone that has forgotten its writer cannot tell of a revocation.
         let originals = listed.source.iter().chain(buried.iter().filter(|tombstone| tombstone.by_append));
-        let passed = BTreeMap::from_iter(originals.filter(|it| has_passed(it, self.heard_ms)).map(|it| (it.id, it)));
-        // An earlier release copies an unproved version without that mark.
-        due.retain(|copy| passed.get(&copy.id).is_some_and(|it| copy.facts.is_unproved || !it.facts.is_unproved));
+        let passed = BTreeSet::from_iter(originals.filter(|it| has_passed(it, self.heard_ms)).map(|it| it.id));
+        due.retain(|copy| passed.contains(&copy.id));
         let vouch = async |copy: &Root| {
             let vouched = self.amend(copy, Amendment { vouches: true, ..unchanged(copy) }).await;
             self.settle_update(copy, vouched.map(|()| None))

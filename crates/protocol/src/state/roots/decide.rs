@@ -411,8 +411,7 @@ impl Draft<'_> {
         // A copy's probation begins later than its original's, so the original's counts twice.
         let is_recent = u128::from(self.stamp.time_ms.saturating_sub(root.arrived_ms)) < 2 * PROBATION.as_millis();
         // The revocation of a sync's token says nothing of the versions that it has passed on.
-        // A tombstone that notes its writer also vouches for copies, which that of an unproved version must not.
-        let is_suspect = root.facts.is_disowned || root.by_append && !root.is_copy() && !root.facts.is_unproved;
+        let is_suspect = root.facts.is_disowned || root.by_append && !root.is_copy();
         // No other record is ever copied, and those of uploads come and go by the thousand.
         let may_be_copied = !root.key.is_reserved() || root.key.configured_bucket().is_some();
         (may_be_copied || !as_original).then_some(Burial { as_original, notes_writer: is_recent && is_suspect })
