@@ -11,6 +11,7 @@ mod folder;
 mod fuse_reads;
 mod host;
 mod layers;
+mod medium;
 mod names;
 mod open_files;
 mod pieces;
@@ -32,6 +33,7 @@ pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pag
 pub use file_system::{FileSystem, has_nominal_size};
 pub use host::{OsHost, allow_many_open_files, cores, limit_threads, most_threads, peak_memory_bytes, uptime};
 pub use layers::is_from_a_lower_layer;
+pub use medium::drop_cache;
 pub use names::resolve;
 pub use pieces::{check_written, holes, piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};

@@ -1,17 +1,22 @@
 //! Finds out which bytes of the files that are to be restored lie in the directory already.
 //!
 //! The version's pointer blocks name each leaf by a hash. What the existing files hold at a leaf's place is hashed, and
-//! if that gives the name, the leaf need not be fetched. Sizes and times prove nothing. Small files share leaves, so one
+//! if that gives the name, the leaf need not be fetched. Sizes and times prove nothing, and nor does the page cache, which may have what
+//! never reached the drive. Small files share leaves, so one
 //! that differs has its neighbours fetched too.
 
 use std::{
+    fs,
     ops::Range,
     os::fd::{BorrowedFd, OwnedFd},
     sync::atomic::Ordering::Relaxed,
 };
 
 use gridvault_client::{Fingerprint, Fingerprinter, Leaf, TreeReader};
-use gridvault_os::stalls::{step, watched};
+use gridvault_os::{
+    drop_cache,
+    stalls::{step, watched},
+};
 use rayon::{ThreadPool, prelude::*};
 use rustix::{
     fs::{AtFlags, FileType, Stat, fstat, statat},
@@ -132,6 +137,12 @@ impl<'a> Planner<'a> {
         let cursor = || Cursor::new(&self.target.top);
         let look = |cursor: &mut Cursor, it: &mut Wanted| it.there = self.watch(it.index, || self.look(cursor, it));
         self.threads.install(|| files.par_iter_mut().for_each_init(cursor, look));
+        if files.iter().all(|it| it.there.is_none()) {
+            return Ok(files);
+        }
+        self.target.sync()?;
+        let uncache = |cursor: &mut Cursor, it: &mut Wanted| self.watch(it.index, || self.uncache(cursor, it));
+        self.threads.install(|| files.par_iter_mut().filter(|it| it.there.is_some()).for_each_init(cursor, uncache));
         match self.compare(&mut files) {
             // What is there may make up for a loss. The download tells whether it does.
             Ok(()) | Err(gridvault_client::Error::Broken(_)) => {}
@@ -157,6 +168,20 @@ impl<'a> Planner<'a> {
         let old = statat(directory, entry.os_name(), AtFlags::SYMLINK_NOFOLLOW).ok().as_ref().and_then(marks);
         let there = || There { old, has_draft, extents: Extents::of(wanted.file), held: Vec::new() };
         (has_draft || old.is_some()).then(|| there().into())
+    }
+
+    /// Forgets of a file whose cache cannot be dropped.
+    fn uncache(&self, cursor: &mut Cursor, wanted: &mut Wanted) {
+        let [has_old, has_draft] = [Source::Old, Source::Draft].map(|source| {
+            let directory = wanted.has(source).then(|| self.target.locate(cursor, wanted.index).ok()).flatten();
+            let file = directory.and_then(|(directory, _)| self.open(directory, wanted, source));
+            let is_uncached =
+                |file: fs::File| file.metadata().is_ok_and(|about| drop_cache(&file, false, 0..about.len()).is_empty());
+            file.map(fs::File::from).is_some_and(is_uncached)
+        });
+        if let Some(there) = &mut wanted.there {
+            (there.old, there.has_draft) = (there.old.filter(|_| has_old), has_draft);
+        }
     }
 
     fn compare(&self, files: &mut [Wanted]) -> gridvault_client::Result<()> {

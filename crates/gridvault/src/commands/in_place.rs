@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_client::{Leaf, TreeReader};
-use gridvault_os::{check_written, is_open_for_writing, runs_of_zeros, stalls::watched};
+use gridvault_os::{check_written, drop_cache, is_open_for_writing, runs_of_zeros, stalls::watched};
 use indicatif::ProgressBar;
 use rustix::{
     fs::{SeekFrom::Data, seek},
@@ -114,6 +114,14 @@ impl Target {
         bar: &ProgressBar,
     ) -> anyhow::Result<Vec<Range<u64>>> {
         let there = section.start..self.old_bytes.clamp(section.start, section.end);
+        // The cache may have what the drive has not. A leaf whose pages cannot be dropped counts as differing.
+        let (target, range) = (self.clone(), there.clone());
+        let uncache = move || target.file.sync_data().map(|()| drop_cache(&target.file, target.is_device, range));
+        let cached = spawn_blocking(uncache).await?.context("cannot sync it")?;
+        let is_uncached = |leaf: &&Leaf| {
+            let Range { start, end } = leaf.part.range();
+            cached.get(cached.partition_point(|it| it.end <= start)).is_none_or(|it| it.start >= end)
+        };
         let mut walk = reader.leaves(vec![there]);
         let (mut jobs, mut right) = (stream::FuturesOrdered::new(), Vec::<Range<u64>>::new());
         let mut note = |held: Vec<Range<u64>>| {
@@ -127,6 +135,7 @@ impl Target {
             }
         };
         while let Some(leaves) = walk.next().await? {
+            let leaves = Vec::from_iter(leaves.iter().filter(is_uncached).cloned());
             for job in leaves.chunk_by(|a, b| a.part.offset / JOB_BYTES == b.part.offset / JOB_BYTES) {
                 if jobs.len() == JOBS_AT_ONCE {
                     note(jobs.try_next().await?.unwrap_or_default());

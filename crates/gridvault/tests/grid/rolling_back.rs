@@ -150,6 +150,37 @@ fn in_place_mends_a_device_and_leaves_its_end() {
     assert_prints(script, "1 1");
 }
 
+/// Thin storage runs full, and is mended. The first run's pages are then clean in the cache, and not on the drive.
+#[test]
+fn what_a_failed_drive_never_got_is_not_taken_for_right() {
+    let script = r#"
+        mkdir in thin out; for name in 1 2 3 4 5 6; do head -c 5M /dev/urandom >in/$name; done; cat in/* >image
+        gridvault backup tree in; gridvault put disk image; mount -t tmpfs -o size=100m none thin
+        twice() { cat /dev/zero >thin/other || :; gridvault "$@" || echo failed; rm thin/other; gridvault "$@"; }
+        for line in 'restore tree out/in' 'get disk out/image --in-place'; do
+            truncate -s 80M thin/drive; mkfs.ext4 -q -b4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 thin/drive
+            fallocate -l 16M thin/drive; fallocate -o 32M -l 12M thin/drive; mount -o loop thin/drive out
+            twice $line; umount out; mount -o loop thin/drive out; made=$(cd out; echo i*); diff -r $made out/$made
+            umount out; rm thin/drive
+        done
+        truncate -s 80M thin/drive; device=$(losetup -f --show thin/drive); exec 7<$device; losetup -d $device
+        twice get disk $device --in-place; cmp -n 30M image thin/drive"#;
+    assert_prints(script, "failed failed failed");
+}
+
+/// The device keeps its cache while it is open, and its first pages are mapped besides.
+#[test]
+fn a_device_that_was_written_behind_its_cache_is_rolled_back() {
+    let script = r#"
+        head -c 20M /dev/urandom | tee image >drive; gridvault put disk image
+        device=$(losetup -f --show drive); exec 7<$device; losetup -d $device; cmp image $device
+        python3 -c 'import mmap, os, sys
+pages = mmap.mmap(7, 1 << 20, prot=mmap.PROT_READ); pages.read()
+sys.exit(os.system(sys.argv[1]) != 0)' "head -c 5M /dev/urandom | dd of=drive conv=notrunc && gridvault get disk $device --in-place"
+        cmp image drive && echo same"#;
+    assert_prints(script, "same");
+}
+
 #[test]
 fn in_place_says_what_it_has_left_and_refuses_what_it_cannot_mend() {
     let script = r#"
