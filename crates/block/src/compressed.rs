@@ -17,6 +17,8 @@ const MAX_WINDOW_LOG: u8 = 23;
 /// A new block's frame may have four zstd blocks, and one more for so many bytes of its data. Each can make the decoder
 /// build its tables anew, which takes as long as decoding a few KiB.
 const BYTES_PER_ZSTD_BLOCK: usize = 1024;
+/// The flag of a frame that states its size in place of a window.
+const SINGLE_SEGMENT: u8 = 0x20;
 /// Zstd takes a prefix that begins like this for a dictionary. A frame counts back from the prefix's end, so its writer may
 /// leave the first byte out, and its reader may put one before it.
 const DICTIONARY_MAGIC: [u8; 4] = zstd::zstd_safe::MAGIC_DICTIONARY.to_le_bytes();
@@ -86,6 +88,10 @@ impl Compressed {
     pub fn decompress_new(&self) -> Result<Bytes, BadBlock> {
         self.decompress_with(|data| {
             check_frame(&self.bytes, self.data_bytes as usize).map_err(BadBlock::UnusualFrame)?;
+            // Neither an offset nor a zstd block can then be too large for a streaming reader, which takes two more copies.
+            if self.bytes[4] & SINGLE_SEGMENT != 0 && self.data_bytes <= zstd::zstd_safe::BLOCKSIZE_MAX {
+                return Ok(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(&self.bytes, data)).is_ok());
+            }
             Ok(STREAM_DECODER.with_borrow_mut(|zstd| decode_as_stream(zstd, &self.bytes, data)))
         })
     }
@@ -139,7 +145,7 @@ fn check_frame(bytes: &[u8], data_bytes: usize) -> Result<(), &'static str> {
     const NOT_ONE: &str = "are not exactly one zstd frame";
     let [0x28, 0xb5, 0x2f, 0xfd, flags, window, ..] = *bytes else { return Err(NOT_ONE) };
     // A single segment has no window of its own: it is as large as the data.
-    let (has_window, has_checksum) = (flags & 0x20 == 0, flags & 4 != 0);
+    let (has_window, has_checksum) = (flags & SINGLE_SEGMENT == 0, flags & 4 != 0);
     if has_window && window > (MAX_WINDOW_LOG - 10) << 3 {
         return Err("need a zstd window of over 8 MiB");
     }
