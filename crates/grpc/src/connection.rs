@@ -24,6 +24,7 @@ use tonic::body::Body;
 use crate::{
     CALLS_HEADER, ClientCredentials, DOMAIN_HEADER, GRID_HEADER, Traffic,
     congestion::Congestion,
+    cork::Corked,
     errors::{describe, from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
@@ -80,7 +81,7 @@ impl Connection {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             // An error's message is a header, and may quote a long key.
             .max_header_list_size(256 << 10)
-            .handshake(TokioIo::new(socket))
+            .handshake(TokioIo::new(Corked::new(socket)))
             .await
             .map_err(|error| unreachable(endpoint, error))?;
         tokio::spawn(driver);

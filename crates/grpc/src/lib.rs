@@ -10,6 +10,7 @@ mod config;
 mod congestion;
 mod connection;
 mod convert;
+mod cork;
 mod errors;
 mod header_table;
 mod intake;
