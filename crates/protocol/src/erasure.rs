@@ -17,13 +17,15 @@ use gridvault_api::Parity;
 use gridvault_block::{Codec, Compressed};
 use rusty_erasure::{Coder, DecodePlan, Matrix};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::{
     salvage::Remains,
     stripe::{MAX_STRIPE_LENGTH, Piece, Stripe, encode_stripe, likeliest_copy},
 };
-use crate::SLOTS;
+use crate::{
+    SLOTS,
+    checksum::{xxh3_64, xxh3_64_with_seed},
+};
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 

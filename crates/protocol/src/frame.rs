@@ -3,7 +3,8 @@
 use std::{io, ops::Range};
 
 use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::checksum::xxh3_64_with_seed;
 
 pub const HEADER_BYTES: usize = 16;
 

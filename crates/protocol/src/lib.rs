@@ -20,6 +20,7 @@
 pub mod abandonment;
 pub mod access;
 pub mod checkpoint;
+pub mod checksum;
 pub mod clock;
 pub mod delta;
 pub mod detector;

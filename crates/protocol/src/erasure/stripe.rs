@@ -8,10 +8,9 @@ use std::{num::NonZeroU64, ops::Range};
 use bytes::Bytes;
 use gridvault_api::Parity;
 use gridvault_block::Compressed;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CHECKSUM_BYTES, Encoded, Payload, recover};
-use crate::SLOTS;
+use crate::{SLOTS, checksum::xxh3_64};
 
 const LENGTH_BITS: u32 = 19;
 /// The longest fragment of a stripe.

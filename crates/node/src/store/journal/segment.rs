@@ -6,13 +6,13 @@ use std::{
     ops::Range,
 };
 
+use gridvault_protocol::checksum::xxh3_64;
 use gridvault_protocol::{
     frame::{self, Corrupt},
     invariant,
     limits::Limits,
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     overflow::{self, Overflow},
