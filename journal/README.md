@@ -161,6 +161,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1981 [Performance, as measured before 0.2.0](1981-performance-before-0.2.0.md)
 - 2076 [What the fixes since 0.2.0 cost](2076-what-the-fixes-since-0.2.0-cost.md)
 - 3700 [Retention's time, and what the changes since 9d180e52 cost](3700-retention-and-the-cost-of-the-changes-since-9d180e52.md)
+- 3922 [The transport's CPU](3922-the-transports-cpu.md)
 
 ## Scale
 

@@ -10,7 +10,7 @@ use gridvault_api::TokenKey;
 use rustls::{
     ClientConfig, ConfigBuilder, DEFAULT_VERSIONS, RootCertStore, ServerConfig, SupportedProtocolVersion,
     client::{Resumption, WantsClientCert},
-    crypto::{CryptoProvider, aws_lc_rs},
+    crypto::{CryptoProvider, aws_lc_rs, ring},
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
@@ -25,9 +25,11 @@ use crate::{
 /// The cipher suites, cheapest first. TLS 1.2 is there for etcd 3.4 and for older S3 clients.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::{cipher_suite::*, kx_group};
+    let cheapest =
+        if is_ring_faster() { ring::cipher_suite::TLS13_AES_128_GCM_SHA256 } else { TLS13_AES_128_GCM_SHA256 };
     Arc::new(CryptoProvider {
         cipher_suites: vec![
-            TLS13_AES_128_GCM_SHA256,
+            cheapest,
             TLS13_AES_256_GCM_SHA384,
             TLS13_CHACHA20_POLY1305_SHA256,
             TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
@@ -37,6 +39,15 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         ..aws_lc_rs::default_provider()
     })
 });
+
+/// AWS-LC uses the vector AES instructions only with AVX-512, and ring only with AVX2. Either is then twice as fast as the
+/// other (journal 3922).
+fn is_ring_faster() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
 
 #[derive(Clone)]
 pub struct Credentials {
