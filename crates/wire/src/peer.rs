@@ -17,6 +17,7 @@ use gridvault_protocol::{
     checkpoint::Checkpoint,
     leaderless::{Newest, Standing},
     locate::BlockLocation,
+    maintenance::Load,
     manifest::{ContainerId, Location},
     map::{Holder, Mount, NodeId, Position, Supernode, Term},
     placement::Remains,
@@ -345,6 +346,8 @@ pub struct FragmentsRead {
     pub gateway_is_free: bool,
     /// How long a client's read has taken at the disk.
     pub took_ms: u32,
+    /// For background work, which rests by it before its next read (R13).
+    pub load: Load,
     #[serde(with = "gridvault_block::zero_copy")]
     pub bytes: Bytes,
 }

@@ -339,7 +339,8 @@ impl Filler {
         }
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let takes_over = request.takes_over.clone();
-        let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
+        let read = self.store.run(move |volume| Ok(Image::from_disk(volume, request)));
+        let mut image = self.store.in_background(read).await?;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
         let known = self.checks.of_file(&shard, container);
         if !shard.is_owners(&supernode) {

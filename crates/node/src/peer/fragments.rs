@@ -7,6 +7,7 @@ use bytes::Bytes;
 use gridvault_api::Parity;
 use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
 use gridvault_protocol::{
+    maintenance::Load,
     manifest::Location,
     map::{Map, Term},
     prefix::Prefix,
@@ -27,7 +28,7 @@ use crate::{
     Node,
     budget::Budget,
     local_map::LocalMap,
-    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Volume},
+    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Store, Volume},
 };
 
 /// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
@@ -125,6 +126,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         has_a_queue: false,
         gateway_is_free: false,
         took_ms: 0,
+        load: Load::default(),
         bytes: bytes.into(),
     }
 }
@@ -207,6 +209,7 @@ fn total_bytes(spans: &[FragmentSpan]) -> usize {
 pub struct FragmentReader {
     budget: Arc<Budget>,
     map: Arc<LocalMap>,
+    store: Arc<Store>,
     reads: Arc<ReadQueue>,
     salvaged: Arc<SalvagedFragments>,
     /// For the large reads that restores make, and for clients' other reads. Background work needs no turn, since its
@@ -216,10 +219,11 @@ pub struct FragmentReader {
 }
 
 impl FragmentReader {
-    pub(super) fn new(node: &Node, reads: &Arc<ReadQueue>) -> Self {
+    pub(super) fn new(node: &Node, store: &Arc<Store>, reads: &Arc<ReadQueue>) -> Self {
         Self {
             budget: node.budget.clone(),
             map: node.map.clone(),
+            store: store.clone(),
             reads: reads.clone(),
             salvaged: Arc::default(),
             restores: ReadTurns::new(RESTORES_AT_ONCE),
@@ -232,6 +236,7 @@ impl FragmentReader {
             return Err(Fault::NotNow("the reader's token has been revoked".into()));
         }
         let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
+        let _client = self.store.serve_a_client();
         let _turn = turns.take(request.waited).await?;
         let read = self.read(request, read_spans_for_a_client, None).await?;
         Ok(FragmentsRead { has_a_queue: turns.has_a_queue(), ..read })
@@ -243,10 +248,11 @@ impl FragmentReader {
         self.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
         let term = self.map.current().ok().and_then(|map| term_without_ownership(&map, &request));
         let period = term.map(|term| Period { term, scrub_pass: scrub_pass(&self.map) });
-        match period.and_then(|period| self.salvaged.recall(period, &request.spans)) {
-            Some(known) => Ok(known),
-            None => self.read(request, read_spans, period).await,
-        }
+        let read = match period.and_then(|period| self.salvaged.recall(period, &request.spans)) {
+            Some(known) => known,
+            None => self.store.in_background(self.read(request, read_spans, period)).await?,
+        };
+        Ok(FragmentsRead { load: self.store.load(), ..read })
     }
 
     /// What has to be salvaged is remembered for that period.

@@ -70,10 +70,10 @@ impl LogReader {
     pub async fn read_run(&self, request: ReadRun) -> Result<Bytes, Fault> {
         let ReadRun { prefix, run, offset, length, urgency, .. } = request;
         let length = MAX_MESSAGE_BYTES.min(length as usize);
-        let piece = self.reads.run(move |volume| volume.read(run_file(prefix, run), offset, length)).await?;
-        if let Some(urgency) = urgency {
-            self.budget.spend(piece.len(), urgency).await;
-        }
+        let read = self.reads.run(move |volume| volume.read(run_file(prefix, run), offset, length));
+        let Some(urgency) = urgency else { return read.await.map(Bytes::from) };
+        let piece = self.store.in_background(read).await?;
+        self.budget.spend(piece.len(), urgency).await;
         Ok(piece.into())
     }
 

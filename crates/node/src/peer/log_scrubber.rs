@@ -66,11 +66,12 @@ impl LogScrubber {
                         cached.inspect(|file| volume.evict(*file));
                         checking.step(&run_reader(volume, shard.prefix))
                     };
-                    checking = self.read_or_drop(&replica, shard, &log, check).await?;
+                    checking = self.store.in_background(self.read_or_drop(&replica, shard, &log, check)).await?;
                 }
             }
             self.checkpoints.spend(&replica, log.bytes() as usize, Urgency::Normal).await;
-            self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix)).await?;
+            let verify = self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix));
+            self.store.in_background(verify).await?;
             replica.check_joined(shard.term)?;
             replica.status.lock().checked = Some(pass);
             Ok(())

@@ -183,7 +183,7 @@ impl Peer {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
             log_reader: LogReader::new(node, &store, &replicas, &reads),
             state_reader: StateReader::new(node, &store, &replicas, &reads, &checkpoints, &log_scrubber),
-            fragment_reader: FragmentReader::new(node, &reads),
+            fragment_reader: FragmentReader::new(node, &store, &reads),
             inventory: InventoryReader::new(node, &store, &replicas, &reads, &claims, &checks, &sweeper),
             quarantine_marks: QuarantineMarks::load(node, &store, &tasks),
             filler: Filler::new(node, &store, &claims, &checks, &sweeper),

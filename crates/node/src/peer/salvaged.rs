@@ -51,6 +51,7 @@ impl SalvagedFragments {
             has_a_queue: false,
             gateway_is_free: false,
             took_ms: 0,
+            load: Default::default(),
             bytes: bytes.into(),
         })
     }

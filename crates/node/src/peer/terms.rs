@@ -204,7 +204,7 @@ impl Terms {
         };
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(shard.prefix), offset, bytes: manifest }];
-        let mut direct_write = None;
+        let (mut direct_write, _client) = (None, fragments.as_ref().map(|_| self.store.serve_a_client()));
         if let Some(Fragments { container, offset, bytes }) = fragments {
             self.budget.yield_to_clients();
             if offset == 0 {

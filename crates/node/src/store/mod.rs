@@ -12,6 +12,7 @@ mod generation;
 mod identity;
 mod journal;
 mod life;
+mod load;
 mod name;
 mod notes;
 mod overlay;
@@ -86,6 +87,7 @@ pub struct Store {
     /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
     timer: Timer,
+    gauges: load::Gauges,
     turns: Turns,
     /// See [`Self::distrust`].
     is_distrusted: AtomicBool,
@@ -130,6 +132,7 @@ impl Store {
             long_jobs,
             generation: Mutex::new(generation),
             timer: Timer::new(),
+            gauges: load::Gauges::new(),
             turns: Turns::default(),
             is_distrusted: AtomicBool::new(false),
         });
@@ -156,6 +159,7 @@ impl Store {
             long_jobs: self.long_jobs.clone(),
             generation: Mutex::default(),
             timer: Timer::new(),
+            gauges: load::Gauges::new(),
             turns: Turns::default(),
             is_distrusted: AtomicBool::new(false),
         }

@@ -2,6 +2,7 @@
 //! scrubbing.
 
 mod conversion;
+mod load;
 mod rewrites;
 mod scrubbing;
 #[cfg(test)]
@@ -12,7 +13,11 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use self::scrubbing::mending_lacks_room;
-pub use self::{conversion::Conversion, scrubbing::ScrubProgress};
+pub use self::{
+    conversion::Conversion,
+    load::{Gauge, Load},
+    scrubbing::ScrubProgress,
+};
 use crate::{
     QUORUM, SLOTS,
     manifest::ContainerId,

@@ -1,0 +1,54 @@
+//! Measures how much of a disk's time its clients and its background work take (R13).
+
+use gridvault_protocol::maintenance::{Gauge, Load};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Store, Work};
+
+pub(super) struct Gauges {
+    clients: Mutex<Gauge>,
+    background: Mutex<Gauge>,
+    started: Instant,
+}
+
+impl Gauges {
+    pub fn new() -> Self {
+        Self { clients: Mutex::default(), background: Mutex::default(), started: Instant::now() }
+    }
+
+    fn begin<'a>(&self, gauge: &'a Mutex<Gauge>) -> UnderWay<'a> {
+        gauge.lock().begin(self.started.elapsed());
+        UnderWay(gauge, self.started)
+    }
+}
+
+/// Work counts until this is dropped.
+pub struct UnderWay<'a>(&'a Mutex<Gauge>, Instant);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.lock().end(self.1.elapsed());
+    }
+}
+
+impl Store {
+    /// Notes that a backup or a restore is waiting for this disk.
+    pub fn serve_a_client(&self) -> UnderWay<'_> {
+        self.gauges.begin(&self.gauges.clients)
+    }
+
+    /// Does a `piece` of background work [in turn](Self::in_turn), and charges the disk's budget with its time.
+    pub async fn in_background<T>(&self, piece: impl Future<Output = T>) -> T {
+        let timed = async {
+            let _under_way = self.gauges.begin(&self.gauges.background);
+            piece.await
+        };
+        self.in_turn(Work::Background, timed).await
+    }
+
+    pub fn load(&self) -> Load {
+        let Gauges { clients, background, started } = &self.gauges;
+        Load::of(&clients.lock(), &background.lock(), started.elapsed())
+    }
+}
