@@ -39,6 +39,7 @@ pub mod manifest;
 pub mod map;
 pub mod migrate;
 pub mod names;
+pub mod nearby;
 pub mod placement;
 pub mod prefix;
 pub mod read_ration;

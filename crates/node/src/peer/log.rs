@@ -1,7 +1,7 @@
 //! One disk's copy of a chain's replicated log. The file has a frame that names the checkpoint which the log follows
 //! (its *base*), if any, and then one frame for the manifest of each batch.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, io, ops::Range, sync::Arc};
 
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
@@ -10,6 +10,7 @@ use gridvault_protocol::{
     limits::{MAX_MANIFEST_BYTES, PIECE_BYTES},
     manifest::{Link, Manifest},
     map::Position,
+    nearby::read_each,
     prefix::Prefix,
     state::State,
 };
@@ -179,12 +180,24 @@ impl Log {
         Ok(())
     }
 
-    /// Like [`Self::scan`], for the single batch at `index`.
-    pub fn scan_one(&self, volume: &Volume, chain: Prefix, index: u32, visit: impl FnMut(&Manifest)) -> io::Result<()> {
-        match self.ends.get((index as usize).saturating_sub(1)..) {
-            Some([(after, _), (through, _), ..]) => self.scan(volume, chain, *after, *through, visit),
-            _ => Err(Corrupt.into()),
-        }
+    /// Like [`Self::scan`], for the batches at these indexes.
+    pub fn scan_some(
+        &self,
+        volume: &Volume,
+        chain: Prefix,
+        indexes: BTreeSet<u32>,
+        mut visit: impl FnMut(&Manifest),
+    ) -> io::Result<()> {
+        let batch = |index: u32| match self.ends.get((index as usize).saturating_sub(1)..) {
+            Some(&[(previous, start), (position, end), ..]) => Ok((Link { position, previous }, start..end)),
+            _ => Err(Corrupt),
+        };
+        let (links, spans): (Vec<_>, Vec<_>) = indexes.into_iter().map(batch).collect::<Result<_, _>>()?;
+        let read = |span: Range<u64>| volume.read(log_file(chain), span.start, (span.end - span.start) as usize);
+        read_each(&spans, read, |index, mut bytes| {
+            let manifest: Manifest = frame::take(&mut bytes)?;
+            (manifest.link == links[index]).then(|| visit(&manifest)).ok_or(Corrupt.into())
+        })
     }
 
     /// Replays the log onto `state`, whose position must be in the log.

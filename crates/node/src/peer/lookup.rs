@@ -9,8 +9,11 @@ use gridvault_block::Address;
 use gridvault_protocol::{
     checkpoint::{Checkpoint, Children, Reader},
     locate::{Mentions, Search},
+    manifest::Manifest,
     map::Position,
+    prefix::Prefix,
 };
+use parking_lot::MutexGuard;
 
 use super::{
     log::{Log, run_reader},
@@ -37,37 +40,57 @@ impl LookupCache {
             *self = Self { base: log.base.clone(), ..Self::default() };
         }
     }
+
+    /// Adds the log's newest batches, and hands them to `visit` too.
+    fn catch_up(
+        &mut self,
+        volume: &Volume,
+        chain: Prefix,
+        log: &Log,
+        mut visit: impl FnMut(&Manifest),
+    ) -> io::Result<()> {
+        log.scan(volume, chain, self.scanned.unwrap_or(log.start()), log.last(), |manifest| {
+            self.mentions.scan(log.index_of(manifest.link.position).unwrap_or(0) as u32, manifest);
+            self.scanned = Some(manifest.link.position);
+            visit(manifest);
+        })
+    }
 }
 
 impl Replica {
-    /// Brings the cache up to date. Returns the log, a reader of its checkpoint, and the batches that `choose` picks.
-    fn consult<T>(&self, volume: &Volume, choose: impl FnOnce(&Mentions) -> T) -> io::Result<(Log, Arc<Reader>, T)> {
-        let (cache, log) = (&mut *self.lookup_cache.lock(), self.log());
+    /// Returns the log, a reader of its checkpoint, and the cache, which may lack the log's newest batches.
+    fn consult(&self, volume: &Volume) -> io::Result<(Log, Arc<Reader>, MutexGuard<'_, LookupCache>)> {
+        let (mut cache, log) = (self.lookup_cache.lock(), self.log());
         cache.follow(&log);
         if let Some(base) = log.base.as_ref().filter(|_| cache.reader.is_none() && log.has_base(volume, self.chain)) {
             cache.reader = Some(Arc::new(base.open(&run_reader(volume, self.chain))?));
         }
-        log.scan(volume, self.chain, cache.scanned.unwrap_or(log.start()), log.last(), |manifest| {
-            cache.mentions.scan(log.index_of(manifest.link.position).unwrap_or(0) as u32, manifest);
-            cache.scanned = Some(manifest.link.position);
-        })?;
-        Ok((log, cache.reader.clone().unwrap_or_default(), choose(&cache.mentions)))
+        Ok((log, cache.reader.clone().unwrap_or_default(), cache))
     }
 
+    /// A block's children never change, so the search ends as soon as it has found them all.
     pub fn children(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
-        let (log, reader, batches) = self.consult(volume, |mentions| mentions.of_children(addresses))?;
         let mut search = Search::new(addresses.iter().map(|address| (*address, None)));
-        batches.into_iter().try_for_each(|batch| log.scan_one(volume, self.chain, batch, |it| search.scan(it)))?;
-        let older: Vec<_> = addresses.iter().copied().filter(|address| search.children(address).is_none()).collect();
-        let mut older = reader.children(&run_reader(volume, self.chain), &older)?.into_iter();
+        let lacking =
+            |search: &Search| Vec::from_iter(addresses.iter().copied().filter(|it| search.children(it).is_none()));
+        let (log, reader, mut cache) = self.consult(volume)?;
+        log.scan_some(volume, self.chain, cache.mentions.of_children(addresses), |it| search.scan(it))?;
+        if !lacking(&search).is_empty() {
+            cache.catch_up(volume, self.chain, &log, |it| search.scan(it))?;
+        }
+        drop(cache);
+        let mut older = reader.children(&run_reader(volume, self.chain), &lacking(&search))?.into_iter();
         Ok(addresses.iter().map(|address| search.children(address).or_else(|| older.next()?)).collect())
     }
 
     pub(super) fn search(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Search> {
-        let (log, reader, batches) = self.consult(volume, |mentions| mentions.of_copies(addresses))?;
+        let (log, reader, mut cache) = self.consult(volume)?;
+        cache.catch_up(volume, self.chain, &log, |_| ())?;
+        let batches = cache.mentions.of_copies(addresses);
+        drop(cache);
         let found = reader.locate(&run_reader(volume, self.chain), addresses)?;
         let mut search = Search::new(addresses.iter().copied().zip(found));
-        batches.into_iter().try_for_each(|batch| log.scan_one(volume, self.chain, batch, |it| search.scan(it)))?;
+        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
         Ok(search)
     }
 

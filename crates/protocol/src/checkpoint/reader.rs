@@ -13,6 +13,7 @@ use crate::{
     frame::{self, Corrupt},
     limits::{Limits, PIECE_BYTES},
     locate::{BlockLocation, pointers_among},
+    nearby::read_each,
     prefix::Prefix,
     rows::{Row, leading, overlay},
     state::{Entry, EpochState, Segments, State, StateRow},
@@ -157,14 +158,17 @@ impl Reader {
             let mut wanted: Vec<(Range<u64>, usize)> =
                 open.filter_map(|index| Some((which(directory).page_of(&addresses[index])?, index))).collect();
             wanted.sort_unstable_by_key(|(page, _)| page.start);
-            for on_page in wanted.chunk_by(|(one, _), (other, _)| one == other) {
-                let page = run.read(read, on_page[0].0.clone())?;
-                let rows = rows_of(&page, Part::ALL)?;
-                for &(_, index) in on_page {
+            let by_page = Vec::from_iter(wanted.chunk_by(|(one, _), (other, _)| one == other));
+            let look_up = |page: usize, bytes: &[u8]| {
+                let rows = rows_of(bytes, Part::ALL)?;
+                for &(_, index) in by_page[page] {
                     let row = rows.binary_search_by_key(&addresses[index], |(address, _)| *address);
                     found[index] = row.ok().map(|row| parse(rows[row].1));
                 }
-            }
+                Ok(())
+            };
+            let pages = Vec::from_iter(by_page.iter().map(|on_page| on_page[0].0.clone()));
+            read_each(&pages, |span| run.read(read, span), look_up)?;
         }
         Ok(found)
     }
