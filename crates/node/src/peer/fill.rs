@@ -275,6 +275,7 @@ pub struct Filler {
     checks: Arc<Checks>,
     sweeper: Arc<Sweeper>,
     /// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
+    /// Each step costs each source a seek, which takes as long as reading a MiB.
     step_bytes: usize,
     /// One queue for each urgency.
     turns: [Semaphore; Urgency::Awaited as usize + 1],
@@ -303,7 +304,7 @@ impl Filler {
             claims: claims.clone(),
             checks: checks.clone(),
             sweeper: sweeper.clone(),
-            step_bytes: node.config.limits.piece_bytes.div_ceil(2),
+            step_bytes: 2 * node.config.limits.piece_bytes,
             turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)),
             file_locks: Locks::new(),
             requests: Locks::new(),

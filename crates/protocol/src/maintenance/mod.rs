@@ -185,8 +185,10 @@ impl TaskPlanner<'_> {
         let awaits_room = checkpoint_waits || self.owners().any(lacks_checkpoint);
         let lacks_room = lacks_room || (rewrites.is_empty() && awaits_room);
         let (mut scrubbing, scrubbed) = self.scrubbing();
+        // Each rewrite lengthens the log, so the whole checkpoint that ends a collection waits until none is left.
+        let thorough = self.thorough && rewrites.is_empty();
         let checkpoint =
-            (writable && self.wants_checkpoint()).then_some(MaintenanceTask::Checkpoint { thorough: self.thorough });
+            (writable && self.is_checkpoint_due(thorough)).then_some(MaintenanceTask::Checkpoint { thorough });
         let compacted = is_compact && checkpoint.is_none() && !self.log_unerased;
 
         let (mut urgent, mut repairs): (Vec<_>, Vec<_>) = self
@@ -425,10 +427,14 @@ impl TaskPlanner<'_> {
     }
 
     pub fn wants_checkpoint(&self) -> bool {
-        self.log_unerased
+        self.is_checkpoint_due(self.thorough)
+    }
+
+    fn is_checkpoint_due(&self, thorough: bool) -> bool {
+        (thorough && self.log_unerased)
             || self.owners().any(|owner| {
-                let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
-                owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
+                let least_bytes = if thorough { 1024 } else { self.settings.checkpoint_after_bytes };
+                owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, thorough)
             })
     }
 }
