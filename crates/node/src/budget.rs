@@ -1,16 +1,19 @@
-//! R13: rate limiting of background work, such as repair, rebalancing and scrubbing. A node has one budget for all such
-//! work, whichever node asked for it.
+//! R13: the budget of background work, such as repair, rebalancing and scrubbing.
 //!
-//! The limiter is a leaky bucket. Work is counted in bytes read, written or received, since its CPU time is roughly
-//! proportional. Work runs up a debt that drains at the grid's configured rate, and waits while the debt is more than
-//! its urgency allows.
+//! What is scarce is each disk's time. Work is charged that by `store/load.rs`, and [`rest`]s between its pieces.
 //!
-//! Two kinds of work stand apart. A scheduled scrub has a bucket on each disk, so it takes no longer on a node with many
-//! disks. And work that backups are waiting for is not limited at all.
+//! The operator's rate in bytes only caps what a node's link and cores are given, whichever node asked for the work. That
+//! is a leaky bucket: work runs up a debt that drains at the rate, and waits while the debt is more than its urgency
+//! allows. A scheduled scrub has a bucket on each disk, so it takes no longer on a node with many disks.
+//!
+//! Work that backups are waiting for is not limited at all.
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_protocol::map::{Map, Settings};
+use gridvault_protocol::{
+    maintenance::Load,
+    map::{Map, Settings},
+};
 use gridvault_wire::peer::Urgency;
 use parking_lot::Mutex;
 use tokio::{
@@ -86,7 +89,7 @@ impl Budget {
         // More urgent work pays less for each byte, and may continue at a debt that stops less urgent work.
         let (price, credit_seconds) = match urgency {
             Urgency::Low => (8.0, 0.0),
-            Urgency::Normal => (1.0, 0.05),
+            Urgency::Deferrable | Urgency::Normal => (1.0, 0.05),
             Urgency::High => (0.5, 0.1),
             Urgency::Critical => (0.1, 0.2),
             Urgency::Awaited => return None,
@@ -105,6 +108,16 @@ impl Budget {
         }
         account.debt_bytes += bytes as f64 * price;
         None
+    }
+}
+
+/// Waits as a disk's `load` demands. Whoever has read another node's disk rests afterwards, so that no request is kept
+/// waiting there, and taken for a sign of a slow node.
+pub async fn rest(load: Load, urgency: Urgency) {
+    let rest = load.rest(urgency);
+    if rest >= Duration::from_millis(1) {
+        gridvault_protocol::mark("background work that rests");
+        tokio::time::sleep(rest).await;
     }
 }
 

@@ -21,6 +21,7 @@ use gridvault_api::Serial;
 use gridvault_platform::Host;
 use gridvault_protocol::{
     erasure::Remains,
+    maintenance::Load,
     manifest::Location,
     map::{Holder, Supernode},
 };
@@ -36,7 +37,7 @@ use self::{
     gathering::{Gathering, Part},
     hedge::{Avoid, Event, Hedge, Next},
 };
-use crate::{rpc::Rpc, shunned::Shunned};
+use crate::{budget::rest, rpc::Rpc, shunned::Shunned};
 
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -59,6 +60,8 @@ pub struct Progress {
     free_gateways: Mutex<isize>,
     /// The longest that a disk has taken over one of the read's requests, its queue included.
     at_a_disk: Mutex<Duration>,
+    /// The load of the disk that has the least time left for background work.
+    load: Mutex<Load>,
 }
 
 impl Progress {
@@ -81,6 +84,15 @@ impl Progress {
     pub fn note_time_at_a_disk(&self, time: Duration) {
         let mut longest = self.at_a_disk.lock();
         *longest = time.max(*longest);
+    }
+
+    fn note_load(&self, load: Load) {
+        let mut worst = self.load.lock();
+        *worst = worst.worse(load);
+    }
+
+    pub fn load(&self) -> Load {
+        *self.load.lock()
     }
 
     pub fn time_at_a_disk(&self) -> Duration {
@@ -170,8 +182,9 @@ impl BlockReader {
         let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
         let copy = tokio::time::timeout(LONGEST_WAIT, self.copy(shard.holder, spans, urgency));
         let spans = copy.await.ok().and_then(Result::ok);
-        if spans.is_none() {
-            self.rpc.shunned.add(shard.holder.node);
+        match &spans {
+            Some(spans) => rest(spans.load, urgency).await,
+            None => self.rpc.shunned.add(shard.holder.node),
         }
         spans.filter(|spans| spans.unread.is_empty()).map(|spans| spans.into_fragments().collect())
     }
@@ -303,6 +316,7 @@ impl BlockReader {
             let next = match timeout_at(hedge.deadline(), calls.next()).await {
                 Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
                     progress.note();
+                    progress.note_load(spans.load);
                     take_reply(&mut gatherings, &asked, spans);
                     self.decide(hedge, Event::Answered(holder), progress)
                 }

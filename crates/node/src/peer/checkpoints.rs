@@ -8,7 +8,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use gridvault_protocol::{
     checkpoint::{Checkpoint, Run, is_overdue},
     frame::Corrupt,
@@ -224,7 +224,8 @@ impl Checkpoints {
 
     /// Charges for work that the next checkpoint must wait for, unless backups are about to wait for that (R19).
     pub(super) async fn spend(&self, replica: &Replica, bytes: usize, urgency: Urgency) {
-        hurried_once(|| self.is_overdue(replica), urgency, |it| self.budget.spend(bytes, it)).await;
+        let spend = |urgency| join(self.budget.spend(bytes, urgency), self.store.rest(urgency));
+        hurried_once(|| self.is_overdue(replica), urgency, spend).await;
     }
 
     fn is_overdue(&self, replica: &Replica) -> bool {

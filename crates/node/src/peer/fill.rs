@@ -47,12 +47,12 @@ use super::{
 };
 use crate::{
     Node,
-    budget::Budget,
+    budget::{Budget, rest},
     failed_reads::prompt_surveys,
     gather::{BlockReader, Purpose},
     local_map::LocalMap,
     rpc::Rpc,
-    store::{FileName, Salvaged, Store, Volume},
+    store::{FileName, Reservation, Salvaged, Store, Volume},
 };
 
 /// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
@@ -506,6 +506,7 @@ impl Filler {
         let turn = async {
             let turn = self.turns[urgency as usize].acquire().await.map_err(|_| Fault::Misdirected)?;
             self.progress.spend(&self.budget, bytes, urgency).await;
+            self.store.rest(urgency).await;
             Ok(turn)
         };
         self.within_term(shard, turn).await?
@@ -641,7 +642,9 @@ impl Filler {
             slot.mount.take_if(|_| is_absent);
         }
         let purpose = Purpose::Background(urgency);
-        let blocks = self.block_reader.gather_contents(&supernode, &locations, purpose, &Default::default()).await;
+        let reading = Default::default();
+        let blocks = self.block_reader.gather_contents(&supernode, &locations, purpose, &reading).await;
+        rest(reading.load(), urgency).await;
 
         let mut silent_owners = 0;
         for (block, &index) in blocks.iter().zip(missing) {
@@ -679,11 +682,8 @@ impl Filler {
         let draft = self.store.draft();
         let reservation = self.store.reserve_for_container(bytes.len(), share).await;
         let reservation = reservation.inspect_err(|_| self.checks.note_lack_of_room(shard, container))?;
-        let write = move |volume: &Volume| {
-            let _reservation = reservation;
-            volume.write(draft, 0, &bytes).map(|()| volume.measure_space()).and(Ok(bytes))
-        };
-        let bytes = self.store.run(write).await?;
+        let bytes = Bytes::from(bytes);
+        self.write_draft(draft, &bytes, reservation).await?;
         if read_back && let Err(fault) = self.store.run(move |volume| volume.read_back(draft, &bytes)).await {
             self.store.remove(draft).await?;
             return Err(fault);
@@ -695,6 +695,24 @@ impl Filler {
         // If the term has ended meanwhile, no leader may know of this file, so the sweeper has to ask about it.
         if self.claims.claim(shard).await.is_err() {
             self.sweeper.schedule(shard.prefix);
+        }
+        Ok(())
+    }
+
+    /// A hard disk gets the file in pieces, so that no commit waits for all of it.
+    async fn write_draft(&self, draft: FileName, bytes: &Bytes, reservation: Reservation) -> Result<(), Fault> {
+        let (length, reservation) = (bytes.len().max(1), Arc::new(reservation));
+        let piece_bytes = if self.store.is_contended() { self.step_bytes } else { length };
+        for offset in (0..length).step_by(piece_bytes) {
+            let (piece, reservation) =
+                (bytes.slice(offset..bytes.len().min(offset + piece_bytes)), reservation.clone());
+            let write = move |volume: &Volume| {
+                let _reservation = reservation;
+                volume.write(draft, offset as u64, &piece)?;
+                volume.measure_space();
+                volume.sync(draft)
+            };
+            self.store.in_background(self.store.run(write)).await?;
         }
         Ok(())
     }

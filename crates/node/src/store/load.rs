@@ -1,10 +1,11 @@
 //! Measures how much of a disk's time its clients and its background work take (R13).
 
-use gridvault_protocol::maintenance::{Gauge, Load};
+use gridvault_protocol::maintenance::{Gauge, Load, Urgency};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Store, Work};
+use crate::budget::rest;
 
 pub(super) struct Gauges {
     clients: Mutex<Gauge>,
@@ -45,6 +46,11 @@ impl Store {
             piece.await
         };
         self.in_turn(Work::Background, timed).await
+    }
+
+    /// Waits until the disk's budget has time for more work of this urgency.
+    pub async fn rest(&self, urgency: Urgency) {
+        rest(self.load(), urgency).await;
     }
 
     pub fn load(&self) -> Load {

@@ -1,11 +1,18 @@
-//! R13: how a disk's time is spent, by clients and by background work.
+//! R13: the budget of a disk's time. Background work may have what clients leave idle, and at least a share that goes by
+//! its urgency. It *rests* between two pieces for as long as the disk takes to get back to that.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Urgency;
+
 /// What a disk did this long ago counts `1 / e` as much as what it does now.
 const MEMORY: Duration = Duration::from_secs(5);
+/// So no work starves, however much other work there is.
+const LONGEST_REST: Duration = Duration::from_secs(8);
+/// Clients that keep a disk busy for this share of the time leave it none idle, since a batch waits for the worst of 12.
+const BUSY: f64 = 0.2;
 
 /// The recent share of the time in which some work of one kind was under way, so seeks count as well as bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,5 +48,68 @@ impl Load {
     pub fn of(clients: &Gauge, background: &Gauge, now: Duration) -> Self {
         let [clients, background] = [clients, background].map(|it| (it.share(now) * f64::from(u16::MAX)) as u16);
         Self { clients, background }
+    }
+
+    /// A load that demands as long a rest as either.
+    pub fn worse(self, other: Self) -> Self {
+        Self { clients: self.clients.max(other.clients), background: self.background.max(other.background) }
+    }
+
+    /// How long work that has used the disk, or is about to, must wait before its next piece.
+    pub fn rest(self, urgency: Urgency) -> Duration {
+        let least_share: f64 = match urgency {
+            Urgency::Deferrable => 1.0 / 64.0,
+            // A scrub of a disk that is never idle then takes about a month.
+            Urgency::Low | Urgency::Normal => 1.0 / 12.0,
+            Urgency::High => 1.0 / 4.0,
+            Urgency::Critical => 1.0 / 2.0,
+            Urgency::Awaited => 1.0,
+        };
+        let [clients, background] = [self.clients, self.background].map(|it| f64::from(it) / f64::from(u16::MAX));
+        let excess = background / least_share.max(1.0 - clients / BUSY);
+        MEMORY.mul_f64(excess.max(1.0).ln()).min(LONGEST_REST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The percentage of ten minutes that each worker gets of one arm, in pieces of 20 ms, while clients take theirs.
+    fn shares<const N: usize>(clients_percent: u32, workers: [Urgency; N]) -> [u32; N] {
+        const PIECE: Duration = Duration::from_millis(20);
+        let (mut clients, mut background) = (Gauge::default(), Gauge::default());
+        let (mut due, mut pieces) = ([Duration::ZERO; N], [0; N]);
+        for turn in 0..30_000 {
+            let (now, then) = (PIECE * turn, PIECE * (turn + 1));
+            if turn * clients_percent % 100 < clients_percent {
+                clients.begin(now);
+                clients.end(then);
+            } else if let Some(next) = (0..N).filter(|it| due[*it] <= now).min_by_key(|it| due[*it]) {
+                background.begin(now);
+                background.end(then);
+                due[next] = then + Load::of(&clients, &background, then).rest(workers[next]);
+                pieces[next] += 1;
+            }
+        }
+        pieces.map(|it: u32| it.div_ceil(300))
+    }
+
+    #[test]
+    fn r13_background_work_gets_an_idle_disk_whole_and_a_busy_one_by_its_urgency() {
+        use Urgency::*;
+        assert_eq!(shares(0, [Deferrable]), [100]);
+        assert!(shares(2, [Deferrable])[0] > 80);
+        let busy = [Deferrable, Normal, High, Critical, Awaited].map(|it| shares(30, [it])[0]);
+        let bounds = [1..=3, 8..=11, 24..=28, 49..=54, 70..=70];
+        assert!(busy.iter().zip(bounds).all(|(share, bounds)| bounds.contains(share)), "{busy:?}");
+    }
+
+    #[test]
+    fn r13_no_crowd_of_lesser_work_holds_up_an_urgent_repair_and_none_of_it_starves() {
+        let mut workers = [Urgency::Deferrable; 21];
+        workers[0] = Urgency::Critical;
+        let shares = shares(30, workers);
+        assert!(shares[0] >= 40 && shares.iter().all(|share| *share > 0), "{shares:?}");
     }
 }

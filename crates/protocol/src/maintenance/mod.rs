@@ -34,11 +34,13 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 /// So many of a survey's rewrites go ahead of ordinary repairs while backups are about to fill a disk.
 const REWRITES_AHEAD: usize = 2;
 
-/// How much of a node's budget some background work may take.
+/// How much of the budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// A scheduled scrub.
     Low,
+    /// It adds to no margin, and no disk is short of the space that it frees: a planned move, or compaction.
+    Deferrable,
     Normal,
     /// The container has only one fragment to spare, or more than three of its files are suspect.
     High,
@@ -323,6 +325,13 @@ impl TaskPlanner<'_> {
                 Possession::Unproven if !mending_lacks_room(finding, owner) => true,
                 Possession::Unproven | Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
+            let is_only_moving = |slot: &u8| {
+                finding.owners[usize::from(*slot)] == Possession::Lacks
+                    && self.left_with_previous_owner(finding, usize::from(*slot)).is_some_and(|(_, it)| !it.has_rot)
+            };
+            if finding.fragments() == SLOTS && suspects == 0 && slots.iter().all(is_only_moving) {
+                return self.fill(finding, slots, Urgency::Deferrable);
+            }
             if urgency == Urgency::Critical {
                 self.spare_the_reserves(finding, &mut slots);
             }

@@ -280,7 +280,7 @@ impl Reconciler {
                 None => copies.push((address, location)),
             }
         }
-        let priority = Priority { urgency: Urgency::Normal, leaves_room: conversion == Some(Conversion::BothWays) };
+        let priority = Priority { urgency: Urgency::Deferrable, leaves_room: conversion == Some(Conversion::BothWays) };
         self.rewrite(state, copies, recodings, priority).await
     }
 

@@ -28,8 +28,8 @@ use super::{
     maintenance::{ALL_SLOTS, Share},
 };
 use crate::{
-    budget::hurried_once,
-    gather::{Purpose, Shortfall},
+    budget::{hurried_once, rest},
+    gather::{Progress, Purpose, Shortfall},
 };
 
 /// On disks with room for so many containers, rewrites do not get in each other's way.
@@ -161,9 +161,12 @@ impl Reconciler {
     ) -> Result<Vec<Result<Compressed, Shortfall>>, Fault> {
         let bytes = locations.iter().map(|it| it.payload.compressed_bytes as usize).sum();
         hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.budget.spend(bytes, urgency)).await;
-        // The owners pay for these reads when they fill. One that waited for its budget now would be decoded around.
+        // The owners pay for these bytes when they fill. One that waited for its budget now would be decoded around.
         let purpose = Purpose::Background(Urgency::Awaited);
-        Ok(self.block_reader.gather(&self.chain.in_map()?, locations, purpose).await)
+        let (supernode, reading) = (self.chain.in_map()?, Progress::default());
+        let blocks = self.block_reader.gather_many(&[(&supernode, locations.to_vec())], purpose, &reading).await;
+        hurried_once(|| self.is_space_awaited(), urgency, |urgency| rest(reading.load(), urgency)).await;
+        Ok(blocks)
     }
 
     /// A block that cannot be read has repair check its container (R10).

@@ -48,6 +48,8 @@ use crate::{Node, budget::Budget, local_map::LocalMap, rpc::Rpc};
 const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// One record of a round result may take this fraction of the round's buffer limit.
 const ROUND_RESULT_FRACTION: usize = 32;
+/// In a large checkpoint, the children of each take a seek. In a log, all of them take a few.
+const PARENTS_PER_PIECE: usize = 512;
 const ROWS_PER_REGION_STEP: usize = 4096;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A round's working data can be as large as a checkpoint, and an epoch lasts for hours. So the data is dropped this
@@ -264,8 +266,12 @@ impl Collector {
     /// go to those children.
     async fn add_children(&self, workspace: Workspace, mut sending: Sending) -> Result<Sent, Fault> {
         while !sending.parents().is_empty() {
-            let children: Option<Vec<_>> = self.chain.children(sending.parents()).await?.into_iter().collect();
-            let children = children.ok_or_else(moved_on)?;
+            let (store, mut children) = (&self.chain.disk.store, Vec::new());
+            for parents in sending.parents().chunks(PARENTS_PER_PIECE) {
+                store.rest(Urgency::High).await;
+                children.extend(store.in_background(self.chain.children(parents)).await?);
+            }
+            let children: Vec<_> = children.into_iter().collect::<Option<_>>().ok_or_else(moved_on)?;
             self.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
             sending = self.run_job(move || sending.add_children(&children).map(|()| sending)).await?;
         }
