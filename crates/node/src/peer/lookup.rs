@@ -73,12 +73,20 @@ impl Replica {
         let mut search = Search::new(addresses.iter().map(|address| (*address, None)));
         let lacking =
             |search: &Search| Vec::from_iter(addresses.iter().copied().filter(|it| search.children(it).is_none()));
-        let (log, reader, mut cache) = self.consult(volume)?;
-        log.scan_some(volume, self.chain, cache.mentions.of_children(addresses), |it| search.scan(it))?;
-        if !lacking(&search).is_empty() {
-            cache.catch_up(volume, self.chain, &log, |it| search.scan(it))?;
-        }
+        let (log, _, cache) = self.consult(volume)?;
+        let batches = cache.mentions.of_children(addresses);
         drop(cache);
+        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
+        let unfound = lacking(&search);
+        if unfound.is_empty() {
+            return Ok(addresses.iter().map(|address| search.children(address)).collect());
+        }
+        // Another lookup may have added batches to the cache meanwhile.
+        let (log, reader, mut cache) = self.consult(volume)?;
+        let batches = cache.mentions.of_children(&unfound);
+        cache.catch_up(volume, self.chain, &log, |it| search.scan(it))?;
+        drop(cache);
+        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
         let mut older = reader.children(&run_reader(volume, self.chain), &lacking(&search))?.into_iter();
         Ok(addresses.iter().map(|address| search.children(address).or_else(|| older.next()?)).collect())
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Urgency;
+use crate::survey::NEARLY_FULL_PERCENT;
 
 /// What a disk did this long ago counts `1 / e` as much as what it does now.
 const MEMORY: Duration = Duration::from_secs(5);
@@ -68,6 +69,18 @@ impl Load {
         let [clients, background] = [self.clients, self.background].map(|it| f64::from(it) / f64::from(u16::MAX));
         let excess = background / least_share.max(1.0 - clients / BUSY);
         MEMORY.mul_f64(excess.max(1.0).ln()).min(LONGEST_REST)
+    }
+}
+
+impl Urgency {
+    /// The claim on the disks' time of a rewrite, given the least [`free_percent`](crate::survey::Inventory) of its owners.
+    pub fn of_freeing_space(free_percent: u8) -> Self {
+        match free_percent {
+            0 => Self::Awaited,
+            1 => Self::High,
+            2..NEARLY_FULL_PERCENT => Self::Normal,
+            _ => Self::Deferrable,
+        }
     }
 }
 

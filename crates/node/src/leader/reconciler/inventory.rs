@@ -46,8 +46,8 @@ impl Reconciler {
         if heard < QUORUM {
             return None;
         }
-        self.is_nearly_full
-            .store(holdings.iter().filter_map(Holdings::answering).any(Inventory::is_nearly_full), Relaxed);
+        let free = holdings.iter().filter_map(Holdings::answering).map(|owner| owner.free_percent).min();
+        self.free_percent.store(free.unwrap_or(100), Relaxed);
 
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.

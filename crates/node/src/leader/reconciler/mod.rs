@@ -18,7 +18,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -104,8 +104,8 @@ pub struct Reconciler {
     has_checkpointed: AtomicBool,
     /// The epoch of the last checkpoint of this term that kept no older run.
     rewritten_in: Mutex<gridvault_block::Epoch>,
-    /// Whether some owner was nearly full at the last inventory.
-    is_nearly_full: AtomicBool,
+    /// The least `free_percent` of any owner at the last inventory.
+    free_percent: AtomicU8,
     unwritten_run: Mutex<Option<UnwrittenRun>>,
     /// The domains' settings by which the last survey went.
     surveyed_domains: Mutex<Domains>,
@@ -130,7 +130,7 @@ impl Reconciler {
             to_take_over: Mutex::default(),
             has_checkpointed: AtomicBool::new(false),
             rewritten_in: Mutex::default(),
-            is_nearly_full: AtomicBool::new(false),
+            free_percent: AtomicU8::new(100),
             unwritten_run: Mutex::default(),
             surveyed_domains: Mutex::default(),
         }

@@ -17,6 +17,7 @@ use gridvault_protocol::{
     maintenance::Urgency,
     manifest::{ContainerId, Location, Record, rewritten},
     state::State,
+    survey::NEARLY_FULL_PERCENT,
 };
 use gridvault_wire::{
     Fault,
@@ -165,7 +166,7 @@ impl Reconciler {
         let purpose = Purpose::Background(Urgency::Awaited);
         let (supernode, reading) = (self.chain.in_map()?, Progress::default());
         let blocks = self.block_reader.gather_many(&[(&supernode, locations.to_vec())], purpose, &reading).await;
-        hurried_once(|| self.is_space_awaited(), urgency, |urgency| rest(reading.load(), urgency)).await;
+        rest(reading.load(), urgency.max(Urgency::of_freeing_space(self.free_percent.load(Relaxed)))).await;
         Ok(blocks)
     }
 
@@ -181,9 +182,9 @@ impl Reconciler {
         read.into_iter().zip(blocks).map(check).collect()
     }
 
-    /// Whether backups are about to fill a disk. Work that frees space then has no budget (R13).
+    /// Whether backups are about to fill a disk. Work that frees space then has no budget in bytes (R13).
     pub(super) fn is_space_awaited(&self) -> bool {
-        self.is_nearly_full.load(Relaxed) && self.budget.is_busy()
+        self.free_percent.load(Relaxed) < NEARLY_FULL_PERCENT && self.budget.is_busy()
     }
 
     /// The groups of slots in which a rewrite's owners get their copies, one group after another.
