@@ -74,11 +74,11 @@ impl Load {
 
 impl Urgency {
     /// The claim on the disks' time of a rewrite, given the least [`free_percent`](crate::survey::Inventory) of its owners.
+    /// A disk that does fill up takes no backups, and so is idle.
     pub fn of_freeing_space(free_percent: u8) -> Self {
         match free_percent {
-            0 => Self::Awaited,
-            1 => Self::High,
-            2..NEARLY_FULL_PERCENT => Self::Normal,
+            0 => Self::High,
+            1..NEARLY_FULL_PERCENT => Self::Normal,
             _ => Self::Deferrable,
         }
     }
