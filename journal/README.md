@@ -284,6 +284,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3830 [A drive that owes an answer is in no margin](3830-a-drive-that-owes-an-answer-is-in-no-margin.md)
 - 3831 [Long steps leave the network's threads](3831-long-steps-leave-the-networks-threads.md)
 - 3832 [What a disk's reserve has to hold](3832-what-a-disks-reserve-has-to-hold.md)
+- 3833 [A budget of each disk's time](3833-a-budget-of-each-disks-time.md)
 
 ## Testing
 
