@@ -34,7 +34,9 @@ class Sealing(Feature):
         pairs = [(piece(*plain), piece(*TELLTALE)), *zip(self.one_file("plain"), self.one_file("sealed"), strict=True)]
         found = [{"plain": 0, "sealed": 0} for _ in pairs]
         folders = [*map(self.grid.disk, self.grid.nodes), f"{self.grid.folder}/second"]
-        for path in (path for folder in folders for path in Path(folder).rglob("*") if path.is_file()):
+        # A node removes the folders that it has emptied, which `rglob` would take for an error.
+        paths = (Path(top, name) for folder in folders for top, _, names in os.walk(folder) for name in names)
+        for path in filter(Path.is_file, paths):
             try:
                 data = path.read_bytes()
             except FileNotFoundError:
