@@ -126,7 +126,9 @@ fn a_copy_that_a_wrong_date_has_put_behind_older_versions_stays() {
         ..wednesday
     };
     let last = judge(Policy { last: 1, ..Policy::default() }, 9000);
-    assert_eq!(survivors(&last, [&monday, &tuesday, &copy].map(Root::clone)), [3, 2]);
+    // Only Monday's date shows that the copy may be the newest.
+    assert_eq!(survivors(&last, [&monday, &tuesday, &copy].map(Root::clone)), [3, 1, 2]);
+    assert_eq!(survivors(&last, [&monday, &tuesday, &copy, &thursday].map(Root::clone)), [4]);
     assert_eq!(survivors(&last, [&tuesday, &copy].map(Root::clone)), [3, 2]);
     assert_eq!(survivors(&last, [&monday, &copy].map(Root::clone)), [1]);
     assert_eq!(survivors(&last, [tuesday, copy, thursday]), [4]);
