@@ -20,6 +20,8 @@ use super::router::Router;
 const ADD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a search waits for busy leaders. A backup without its base would add far more to their load.
 const FIND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A key that is used again finds its own versions. So only one in this many leaves hints for other keys, before those expire.
+const VERSIONS_PER_HINT: u64 = 32;
 /// So many tokens may have left a key unfinished, and each still finds its own root.
 const MAX_UNFINISHED: u32 = 16;
 
@@ -58,7 +60,8 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
     }
     let Stems { timeless, numberless, unfinished } = Stems::of(root.domain, &root.key);
     let add = async |stem| drop(timeout(ADD_TIMEOUT, add_hint(router, by, stem, &root.key, root.time_ms)).await);
-    let is_due = |stem: &Address| is_found_only_by_hints(root) || is_large && limiter.allows(*stem);
+    let is_news = is_large && root.version.0 % VERSIONS_PER_HINT == 1;
+    let is_due = |stem: &Address| is_found_only_by_hints(root) || is_news && limiter.allows(*stem);
     let stems = if root.is_unfinished() {
         Vec::from_iter(unfinished)
     } else {
