@@ -10,7 +10,7 @@ use gridvault_wire::{
     Request,
     access::{ReadDomains, ReadTokens},
     jobs::{KeptJobs, ReadJobs},
-    leader::{List, LookUp},
+    leader::{List, LookUp, LookUpAndList},
 };
 
 pub trait Question: Request<Reply: PartialEq> + 'static {
@@ -41,6 +41,16 @@ impl Question for List {
     fn answer(&self, roots: &Roots, _: &Tokens, access: &Access) -> Result<Self::Reply> {
         access.admits(&self.by)?;
         Ok(roots.list(&self.by, &self.request, self.max_bytes as usize, access))
+    }
+}
+
+impl Question for LookUpAndList {
+    fn addressee(&self) -> Leader {
+        self.0.leader
+    }
+
+    fn answer(&self, roots: &Roots, tokens: &Tokens, access: &Access) -> Result<Self::Reply> {
+        Ok((self.0.answer(roots, tokens, access)?, self.1.answer(roots, tokens, access)?))
     }
 }
 

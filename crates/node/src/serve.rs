@@ -20,8 +20,8 @@ use gridvault_wire::{
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
     leader::{
-        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, Query, Release, Rely,
-        Renew, Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
+        AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, LookUpAndList, Query,
+        Release, Rely, Renew, Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
     names::ReadNames,
     peer::{
@@ -129,6 +129,7 @@ impl Service for Node {
             VoidTickets => |request| self.leaders.get(request.leader)?.void_tickets(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.answer(request).await,
             List => |request| self.leaders.get(request.leader)?.answer(request).await,
+            LookUpAndList => |request| self.leaders.get(request.0.leader)?.answer(request).await,
             ListConfirmed => |request| Ok(self.leaders.list_confirmed(request)),
             AddHint => |request| self.leaders.get(request.leader)?.add_hint(request).await,
             FindHints => |request| self.leaders.get(request.leader)?.find_hints(request).await,

@@ -39,6 +39,7 @@ requests! {
     120: TakeTicket => RootTicket, on Ask;
     121: VoidTickets => (), on Ask;
     122: Rely => bool, on Ask;
+    129: LookUpAndList => (Option<Root>, Listing), on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -272,6 +273,10 @@ pub struct List {
     /// The reply ends with the root that takes it to this many bytes.
     pub max_bytes: u32,
 }
+
+/// Two requests to one leader, which share a confirmation of its term (R7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookUpAndList(pub LookUp, pub List);
 
 /// A [`List`] for several leaders on one node, whose terms the gateway has had confirmed since its client called (R7).
 /// The reply has `None` for a leader that is in another term, or has not loaded its state.

@@ -7,10 +7,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::{join_all, join4};
-use gridvault_api::{Grant, Key, Kind, ListRequest, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
+use futures::future::{join_all, join3};
+use gridvault_api::{Grant, Key, Kind, ListRequest, Listing, MAX_BASES, MAX_LISTING_BYTES, Result, Root, Shelf, Stems};
 use gridvault_block::Address;
-use gridvault_wire::leader::{AddHint, FindHints, List, LookUp};
+use gridvault_protocol::map::Leader;
+use gridvault_wire::leader::{AddHint, FindHints, List, LookUp, LookUpAndList};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -93,10 +94,9 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
     let Stems { timeless, numberless, unfinished } = Stems::of(by.domain, key);
     let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
     let earlier = timeout_at(search.deadline, search.unfinished_under(unfinished));
-    let unfinished = timeout_at(search.deadline, search.unfinished(key));
-    let (own, mut bases, unfinished, earlier) =
-        join4(search.newest(key), search.under_each(timeless), unfinished, earlier).await;
-    if let Some(own) = own? {
+    let (own, mut bases, earlier) = join3(search.own(), search.under_each(timeless), earlier).await;
+    let (own, unfinished) = own?;
+    if let Some(own) = own {
         // The key's own version may be the older one, as when keys are named for the days of the week.
         bases.insert(bases.iter().take_while(|base| base.time_ms > own.time_ms).count(), own);
     }
@@ -106,7 +106,7 @@ pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>
         bases = search.under_each(numberless).await;
     }
     bases.truncate(MAX_BASES);
-    Ok(unfinished.ok().flatten().or(earlier).into_iter().chain(bases).collect())
+    Ok(unfinished.or(earlier).into_iter().chain(bases).collect())
 }
 
 struct Search<'a> {
@@ -151,17 +151,29 @@ impl Search<'_> {
         keys.into_iter().flatten().filter(|key| key != self.key).collect()
     }
 
-    /// What the caller's token has left under `key`.
-    async fn unfinished(&self, key: &Key) -> Option<Root> {
+    /// The key's newest version, and what the caller's token has left under it.
+    async fn own(&self) -> Result<(Option<Root>, Option<Root>)> {
+        let look_up = |leader| LookUp { leader, by: self.by.clone(), key: self.key.clone(), version: None };
+        let request = |leader| LookUpAndList(look_up(leader), self.list_unfinished(leader, self.key));
+        let (newest, listing) =
+            self.router.retries().run(|| self.router.ask_leader_of(self.key.address(), request)).await?;
+        Ok((newest, self.left_in(listing, self.key)))
+    }
+
+    fn list_unfinished(&self, leader: Leader, key: &Key) -> List {
         let (prefix, shelf) = (key.to_string(), Shelf::Unfinished);
         let request = ListRequest { prefix, all_versions: true, limit: MAX_UNFINISHED, shelf, ..Default::default() };
-        let max_bytes = MAX_LISTING_BYTES as u32;
-        let list = |leader| List { leader, by: self.by.clone(), request: request.clone(), max_bytes };
-        let listing = self.router.retries().run(|| self.router.ask_leader_of(key.address(), list)).await.ok()?;
+        List { leader, by: self.by.clone(), request, max_bytes: MAX_LISTING_BYTES as u32 }
+    }
+
+    fn left_in(&self, listing: Listing, key: &Key) -> Option<Root> {
         listing.roots.into_iter().find(|root| root.key == *key && root.token == self.by.serial)
     }
 
     async fn unfinished_under(&self, stem: Option<Address>) -> Option<Root> {
-        self.unfinished(self.other_keys_under(stem?).await.first()?).await
+        let key = &self.other_keys_under(stem?).await.into_iter().next()?;
+        let list = |leader| self.list_unfinished(leader, key);
+        let listing = self.router.retries().run(|| self.router.ask_leader_of(key.address(), list)).await.ok()?;
+        self.left_in(listing, key)
     }
 }
