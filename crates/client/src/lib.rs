@@ -127,7 +127,15 @@ impl Client {
         options: Options,
     ) -> Self {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
-        Self { host, gateways, options, sealing: None, own_token: None, writes: Arc::default(), reads: Arc::default() }
+        Self {
+            host,
+            gateways,
+            options,
+            sealing: None,
+            own_token: None,
+            writes: Pacing::on_trial().into(),
+            reads: Arc::default(),
+        }
     }
 
     /// A client of the same grid with connections of its own, for example for another token. The two clients share the

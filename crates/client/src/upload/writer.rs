@@ -200,10 +200,16 @@ impl<'a> Writer<'a> {
                 turn = self.link_turns.acquire().await.ok();
             }
             turn = turn.filter(|_| must_take_turns());
-            let (count, _) = Pacing::fitting(client.writes.limit(client), blocks.iter().map(NewBlock::weight));
-            let written =
+            let (pacing, weights) = (&client.writes, || blocks.iter().map(NewBlock::weight));
+            let ((fitting, _), bytes) = (Pacing::fitting(pacing.limit(client), weights()), weights().sum());
+            let count = if pacing.is_on_trial() { blocks.len() } else { fitting };
+            let writing =
                 write_some(self.session, &self.receipts, &mut blocks[..count], self.pace, &self.progress.sent);
-            let written = written.await?.len();
+            let written = tokio::select! {
+                biased;
+                written = writing => written?.len(),
+                () = pacing.until_too_slow_for(client, bytes), if count > fitting => continue,
+            };
             self.written_bytes.add(blocks.drain(..written).map(|block| block.weight() as u64).sum());
         }
         Ok(())
