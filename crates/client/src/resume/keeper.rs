@@ -47,6 +47,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const FIRST_AFTER_SEGMENTS: u64 = 16;
 /// Each later one is due once this part of all that was sent is not kept yet, or else after [`LONGEST_GAP`].
 const UNKEPT_ONE_IN: u64 = 16;
+/// A root takes three batches or more, and what is sent in less time than this is soon sent again.
+const SHORTEST_GAP: Duration = Duration::from_secs(2);
 const LONGEST_GAP: Duration = Duration::from_secs(240);
 /// One is also due once nothing has been written for this long, since a backup that stands still is likely to be stopped.
 const STANDSTILL: Duration = Duration::from_secs(3);
@@ -127,7 +129,7 @@ impl<'a> Keeper<'a> {
                     Err(Error::Refused(api::Error::Expired)) => sleep(POSTPONE_EVERY).await,
                     _ => (kept_bytes, kept_at) = (written_bytes, began),
                 }
-                let rest = *self.trailer_time.lock() * REST_FACTOR;
+                let rest = SHORTEST_GAP.max(*self.trailer_time.lock() * REST_FACTOR);
                 sleep(rest.min(LONGEST_GAP.saturating_sub(began.elapsed()))).await;
             }
         }
