@@ -172,6 +172,8 @@ pub enum AdminCommand {
         key: crate::Key,
         is_meant: bool,
     },
+    /// Ask where the supernodes' leaders are, so that a write can go to its own. It needs the append role.
+    ListLeaders,
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -284,6 +286,8 @@ pub enum AdminReply {
     Merged(Vec<DomainChange>),
     Steps(crate::Steps),
     HasSealed(Option<crate::Sealer>),
+    /// The first home of each supernode, in order, and the gateway of the node that leads it. It is only advice.
+    Leaders(Vec<(gridvault_block::Home, String)>),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -319,6 +323,7 @@ impl AdminReply {
             | Self::AuditEvents(_) => true,
             Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
             Self::Jobs(_) | Self::Steps(_) | Self::HasSealed(_) | Self::Expectations(_) | Self::Merged(_) => true,
+            Self::Leaders(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

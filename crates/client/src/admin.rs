@@ -123,6 +123,7 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         AdminReply::Jobs(_)
         | AdminReply::Steps(_)
         | AdminReply::HasSealed(_)
+        | AdminReply::Leaders(_)
         | AdminReply::Expectations(_)
         | AdminReply::Merged(_) => Vec::new(),
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {

@@ -101,13 +101,19 @@ impl Gateways {
     /// A copy that starts at the gateway `steps` places further down the queue, so that a restore can use several
     /// gateways. `None` if there are not that many.
     pub fn rotated(&self, steps: usize) -> Option<Self> {
+        let first = self.state.lock().queue.get(steps)?.clone();
+        Some(self.starting_at(first))
+    }
+
+    /// A copy that tries `first`, and goes on to the others unless that answers at once.
+    pub fn starting_at(&self, first: String) -> Self {
         let state = self.state.lock();
         let mut queue = state.queue.clone();
-        let first = queue.remove(steps)?;
+        queue.retain(|endpoint| *endpoint != first);
         queue.push_front(first);
         let state = State { queue, untried: true, has_learnt: true, salts: state.salts.clone(), ..State::default() };
         let (host, connect, known) = (self.host.clone(), self.connect.clone(), self.known.clone());
-        Some(Self { host, connect, known, state: Mutex::new(state) })
+        Self { host, connect, known, state: Mutex::new(state) }
     }
 
     /// After a failover, tries the next few gateways concurrently and takes the first that answers. Detecting a dead

@@ -52,8 +52,8 @@ pub(crate) struct Session {
     pub leaves_packed: bool,
     /// Names this session's reads and writes, which take turns with those of the token's other sessions.
     stream: OnceLock<u64>,
-    successes: Counter,
-    longest_wait_us: Counter,
+    successes: Arc<Counter>,
+    longest_wait_us: Arc<Counter>,
     slow_reads: Counter,
 }
 
@@ -63,8 +63,8 @@ impl Session {
             client: client.clone(),
             leaves_packed: false,
             stream: OnceLock::new(),
-            successes: Counter::default(),
-            longest_wait_us: Counter::default(),
+            successes: Arc::default(),
+            longest_wait_us: Arc::default(),
             slow_reads: Counter::default(),
         }
     }
@@ -77,6 +77,17 @@ impl Session {
     pub fn rotated(&self, steps: usize) -> Option<Self> {
         let gateways = Arc::new(self.client.gateways.rotated(steps)?);
         Some(Self::new(&Client { gateways, ..self.client.clone() }))
+    }
+
+    /// The same session, through another gateway for as long as that answers.
+    pub fn through(&self, endpoint: String) -> Self {
+        let gateways = Arc::new(self.client.gateways.starting_at(endpoint));
+        Self {
+            stream: self.stream().into(),
+            successes: self.successes.clone(),
+            longest_wait_us: self.longest_wait_us.clone(),
+            ..Self::new(&Client { gateways, ..self.client.clone() })
+        }
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the timeout passes without progress.

@@ -287,7 +287,7 @@ fn apply_command(
         | AdminCommand::ListTokens
         | AdminCommand::ReadLog { .. } => AdminReply::Done,
         AdminCommand::ListDomains | AdminCommand::ListUsage | AdminCommand::Set { .. } => AdminReply::Done,
-        AdminCommand::ReadTrail(_) | AdminCommand::BeginPlain { .. } => AdminReply::Done,
+        AdminCommand::ReadTrail(_) | AdminCommand::BeginPlain { .. } | AdminCommand::ListLeaders => AdminReply::Done,
         AdminCommand::ReportJob(_) | AdminCommand::ListJobs | AdminCommand::DismissJob { .. } => AdminReply::Done,
         AdminCommand::Expect { .. } | AdminCommand::ListExpectations => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {

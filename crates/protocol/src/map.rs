@@ -257,6 +257,13 @@ impl Map {
         named.map(|member| member.info.gateway_endpoint.clone()).collect()
     }
 
+    /// See [`gridvault_api::AdminReply::Leaders`].
+    pub fn leaders_gateways(&self) -> Vec<(gridvault_block::Home, String)> {
+        let gateway =
+            |it: &Supernode| Some(self.nodes.get(&it.leading_slot().owner.node)?.info.gateway_endpoint.clone());
+        self.supernodes.values().filter_map(|it| Some((*it.prefix.homes().start(), gateway(it)?))).collect()
+    }
+
     /// The slots of all supernodes.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
         self.supernodes.values().flat_map(|supernode| &supernode.slots)

@@ -53,6 +53,7 @@ pub fn to_order(grant: &Grant, command: &AdminCommand) -> Right {
     let may = match command {
         AdminCommand::ReportJob(report) => grant.role >= Role::Append && may_name(grant, &report.key),
         AdminCommand::BeginPlain { key, .. } => grant.role >= Role::Append && may_name(grant, key),
+        AdminCommand::ListLeaders => grant.role >= Role::Append,
         AdminCommand::ReadTrail(_) => grant.role >= Role::Read,
         _ => grant.role == Role::Admin,
     };

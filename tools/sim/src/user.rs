@@ -314,6 +314,7 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Jobs(_)
         | AdminReply::Steps(_)
         | AdminReply::HasSealed(_)
+        | AdminReply::Leaders(_)
         | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,
     }

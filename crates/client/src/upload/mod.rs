@@ -3,11 +3,12 @@
 //! This is all that the stages of a [put](crate::put) share, and it knows none of them. Healing and resuming use it too.
 //!
 //! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid. `writer`
-//! compresses and sends. `detour` knows which supernodes are down, and `window` how much may be in flight.
+//! compresses and sends, perhaps by `shortcuts`. `detour` knows which supernodes are down, and `window` how much may be in flight.
 
 mod detour;
 mod receipt_table;
 mod renewal;
+mod shortcuts;
 mod window;
 mod writer;
 

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     receipt_table::{BlockRef, ReceiptTable, unknown},
+    shortcuts::Shortcuts,
     window::PERMIT_BYTES,
 };
 use crate::{
@@ -92,6 +93,7 @@ pub(crate) struct Writer<'a> {
     link_turns: Semaphore,
     data_in_a_write: AtomicU64,
     written_bytes: Counter,
+    shortcuts: Shortcuts,
     pub watched: Arc<Watched>,
 }
 
@@ -106,6 +108,7 @@ impl<'a> Writer<'a> {
             link_turns: Semaphore::new(CALLS_AT_ONCE),
             data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
             written_bytes: Counter::default(),
+            shortcuts: Shortcuts::default(),
             watched: Arc::default(),
         }
     }
@@ -191,7 +194,9 @@ impl<'a> Writer<'a> {
 
     /// Writes blocks in one call, or in one after another if the link is too slow for that.
     async fn write(&self, mut blocks: Vec<NewBlock>) -> Result<()> {
-        let (client, mut turn) = (&self.session.client, None);
+        let shortcut = self.shortcuts.for_write(self.session, &blocks).await;
+        let session = shortcut.as_deref().unwrap_or(self.session);
+        let (client, mut turn) = (&session.client, None);
         // Pointer blocks take no turn: they are small, and their children's receipts must be renewed while they wait.
         let has_leaves = blocks.iter().any(|block| block.children.is_empty() || block.compressed.data_bytes > 0);
         let must_take_turns = || has_leaves && client.writes.limit(client) < MAX_WRITE_BYTES;
@@ -203,8 +208,7 @@ impl<'a> Writer<'a> {
             let (pacing, weights) = (&client.writes, || blocks.iter().map(NewBlock::weight));
             let ((fitting, _), bytes) = (Pacing::fitting(pacing.limit(client), weights()), weights().sum());
             let count = if pacing.is_on_trial() { blocks.len() } else { fitting };
-            let writing =
-                write_some(self.session, &self.receipts, &mut blocks[..count], self.pace, &self.progress.sent);
+            let writing = write_some(session, &self.receipts, &mut blocks[..count], self.pace, &self.progress.sent);
             let written = tokio::select! {
                 biased;
                 written = writing => written?.len(),

@@ -74,6 +74,7 @@ impl AdminCommands<'_> {
             AdminCommand::BeginPlain { key, is_meant } => {
                 return self.trails().begin_plain(&key, is_meant).await.map(AdminReply::HasSealed);
             }
+            AdminCommand::ListLeaders => return Ok(AdminReply::Leaders(self.router.map.current()?.leaders_gateways())),
             AdminCommand::ListJobs => self.last_night().await.map(AdminReply::Jobs),
             AdminCommand::Expect { name, serial, every, was_set_ms } => {
                 self.expect(name, serial, every, was_set_ms).await

@@ -234,6 +234,8 @@ impl AdminApi for Guard {
             self.reader()?;
         } else if let AdminCommand::BeginPlain { key, .. } = &command {
             self.grant()?.may_retain(key)?;
+        } else if command == AdminCommand::ListLeaders {
+            self.grant()?.require(Role::Append, "write blocks")?;
         } else if let AdminCommand::ReportJob(report) = &command {
             self.grant()?.may_retain(&report.key)?;
             report.series.iter().try_for_each(|series| self.grant()?.may_retain(series.as_key()))?;
