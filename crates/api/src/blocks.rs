@@ -13,7 +13,7 @@ use crate::{Error, GridTime, Key, ListRequest, Listing, Result, Root, RootReques
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
 /// The largest total [`NewBlock::weight`] of one write.
-pub const MAX_WRITE_BYTES: usize = 4 << 20;
+pub const MAX_WRITE_BYTES: usize = 8 << 20;
 /// The largest total size of one write's blocks after decompression. It bounds the work of the leaders, which
 /// decompress and hash every block.
 pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;

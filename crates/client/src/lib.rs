@@ -98,7 +98,7 @@ pub struct Options {
     /// The most data that one put or get has in flight, which bounds its memory. A small stream takes only what it
     /// needs.
     pub window_bytes: usize,
-    /// The largest write, up to the API's limit. While the grid answers quickly, a write of an eighth of this is sent
+    /// The largest write, up to the API's limit. While the grid answers quickly, a write of a sixteenth of this is sent
     /// without first asking for a turn.
     pub write_bytes: usize,
 }

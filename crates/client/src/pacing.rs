@@ -123,7 +123,7 @@ impl Pacing {
             let limit = adjusted(self.limit.load(Relaxed), bytes, began.elapsed(), meanwhile, outcome.is_ok());
             self.limit.store(limit.max(FEWEST_BYTES), Relaxed);
             let has_told =
-                meanwhile.broken_calls > 0 || limit < FIRST_BYTES || (outcome.is_ok() && bytes >= MAX_WRITE_BYTES / 4);
+                meanwhile.broken_calls > 0 || limit < FIRST_BYTES || (outcome.is_ok() && bytes >= MAX_WRITE_BYTES / 8);
             self.is_on_trial.fetch_and(!has_told, Relaxed);
         }
         outcome

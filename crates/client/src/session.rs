@@ -183,7 +183,7 @@ impl Session {
             let (attempted, waited, excused) = (Instant::now(), deadline.waited, deadline.excused);
             let mut outcome = gateway.map(|gateway| (gateway, AdmitOutcome::Granted));
             if let Some(intent) =
-                intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.write_bytes / 8)
+                intent.as_ref().filter(|intent| must_ask || intent.cost > self.client.options.write_bytes / 16)
                 && let Ok((gateway, _)) = outcome
             {
                 let asking = gateway.admit(WriteIntent { stream: self.stream(), ..intent.clone() });

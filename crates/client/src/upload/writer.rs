@@ -35,7 +35,7 @@ use crate::{
 const JOB_BYTES: usize = 2 << 20;
 /// The limit on memory for compressed blocks. They, and the messages that they are copied into, are in addition to the
 /// window.
-const MAX_COMPRESSED_BYTES: usize = 18 << 20;
+const MAX_COMPRESSED_BYTES: usize = 28 << 20;
 
 /// A leaf that the grid lacks.
 pub(crate) struct NewLeaf {
@@ -106,14 +106,14 @@ impl<'a> Writer<'a> {
             pace,
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             link_turns: Semaphore::new(CALLS_AT_ONCE),
-            data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
+            data_in_a_write: AtomicU64::new(2 * session.client.options.write_bytes as u64),
             written_bytes: Counter::default(),
             shortcuts: Shortcuts::default(),
             watched: Arc::default(),
         }
     }
 
-    /// How much data fills a write, if it compresses as the last leaves did.
+    /// How much data fills a write, if it compresses as the last leaves did, or at first by half.
     pub fn data_in_a_write(&self) -> u64 {
         self.data_in_a_write.load(Relaxed)
     }
@@ -137,8 +137,7 @@ impl<'a> Writer<'a> {
             bundles.entry(Some(leaf.address.home()).filter(|home| at_home[home] > 2)).or_default().push(leaf);
         }
         // Leaves that compress by half then fill one write.
-        let split =
-            |leaves| split_evenly(leaves, MAX_DECOMPRESSED_BYTES / 2, |leaf: &NewLeaf| leaf.payload.held_bytes());
+        let split = |leaves| split_evenly(leaves, MAX_DECOMPRESSED_BYTES, |leaf: &NewLeaf| leaf.payload.held_bytes());
         try_join_all(bundles.into_values().flat_map(split).map(|part| self.compress_and_write(part))).await.map(drop)
     }
 

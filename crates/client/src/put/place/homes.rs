@@ -46,8 +46,8 @@ const MAX_PROBES: usize = 16;
 const PROBES_IF_SMALL: usize = 3;
 /// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
 const PRIVATE_AFTER: usize = 2;
-/// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 8 MiB.
-const SEGMENTS_IN_BUNDLE: u64 = 2;
+/// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 16 MiB.
+const SEGMENTS_IN_BUNDLE: u64 = 4;
 /// Changes are sparse if fewer than one leaf in this many is new.
 const SPARSE: u64 = 32;
 /// A stream is short up to this many segments, which is 32 MiB. The first of several clones takes all updates for its own, and

@@ -28,7 +28,7 @@ pub(crate) struct Carried {
 /// The gateway writes one level after another, so a higher tree could outlast the call's timeout in a saturated grid.
 pub(super) fn fits_in_a_commit(upload: &Upload<'_>, leaves: &[NewLeaf], parents: &[Parent]) -> bool {
     let (client, bytes) = (upload.client(), leaves.iter().map(|leaf| leaf.payload.held_bytes()).sum::<usize>());
-    bytes <= client.writes.limit(client).min(client.options.write_bytes / 2)
+    bytes <= client.writes.limit(client).min(client.options.write_bytes / 4)
         && leaves.len() < MAX_CARRIED
         && leaves.iter().all(|leaf| leaf.bases.is_empty())
         && parents.len() <= 1
