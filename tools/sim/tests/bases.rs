@@ -40,8 +40,8 @@ fn each_host_finds_its_own_last_night_in_as_few_calls_on_a_grid_of_any_size() {
                 assert_eq!(bases(&grid, &key(host, tonight)), [key(host, last_night)]);
                 assert_eq!(
                     grid.leader_calls() - calls,
-                    5,
-                    "its own key and the hint, for versions and for unfinished roots, and the key that the hint names"
+                    4,
+                    "its own key, the hints for versions and for unfinished roots, and the key that the hint names"
                 );
                 back_up(&grid, &key(host, tonight));
                 grid.delete(&key(host, last_night));

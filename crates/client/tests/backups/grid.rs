@@ -52,6 +52,8 @@ pub struct State {
     /// The next answers to writes that ask for a turn.
     pub turns: VecDeque<AdmitOutcome>,
     pub written: Vec<Address>,
+    /// Each write that has succeeded, with the name of its gateway.
+    pub writes: Vec<(String, Vec<NewBlock>)>,
     pub read: Vec<Address>,
     /// When each write or read was left unanswered.
     pub hung_transfers: Vec<Instant>,
@@ -313,7 +315,10 @@ impl BlockApi for Door {
             let receipt = state.store(&block)?;
             Ok(if state.misnames { Receipt { address: Address([0; 32]), ..receipt } } else { receipt })
         };
-        self.serve("write", |state| (0..blocks.len()).map(|index| store(state, index)).collect()).await
+        let receipts =
+            self.serve("write", |state| (0..blocks.len()).map(|index| store(state, index)).collect()).await?;
+        self.grid.state().writes.push((self.name.clone(), blocks));
+        Ok(receipts)
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
@@ -396,6 +401,9 @@ impl AdminApi for Door {
         if command == AdminCommand::ListTokens {
             let founder = Issued { grant: Grant::founder(), domain: None, created_ms: 0, revoked: false };
             return Ok(AdminReply::Tokens(vec![founder]));
+        }
+        if command == AdminCommand::ListLeaders {
+            return Ok(AdminReply::Leaders(vec![(Home([0, 0]), "low".into()), (Home([128, 0]), "high".into())]));
         }
         self.grid.state().commands.push(command);
         Ok(AdminReply::Done)

@@ -1,6 +1,7 @@
 //! Tests of backup and restore against a fake grid, on a virtual clock.
 
 mod bases;
+mod batches;
 mod cache;
 mod chains;
 mod deltas;

@@ -35,7 +35,7 @@ pub struct Link {
 }
 
 impl Link {
-    fn attach(grid: &Grid, bytes_per_second: u64, breaks_every: Duration) -> Arc<Self> {
+    pub fn attach(grid: &Grid, bytes_per_second: u64, breaks_every: Duration) -> Arc<Self> {
         let (wire, carried, broken_calls) = Default::default();
         let link = Self {
             bytes_per_second: bytes_per_second.into(),
