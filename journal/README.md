@@ -148,6 +148,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1221 [The client remembers its cuts and names, by keyed fingerprint](1221-the-clients-cache.md)
 - 1380 [Deltas from the sums of slivers](1380-deltas-from-sums-of-slivers.md)
 - 1242 [Fewer and larger batches, and one buffer for a write](1242-fewer-and-larger-batches.md)
+- 3891 [A wave is one batch](3891-a-wave-is-one-batch.md)
+- 3892 [A parent in its child's batch](3892-a-parent-in-its-childs-batch.md)
 - 1500 [Compaction makes stripes, and writes do not](1500-compaction-makes-stripes.md)
 - 1540 [Deltas against the peers](1540-deltas-against-the-peers.md)
 - 1541 [Deltas at a lower CPU cost](1541-deltas-at-a-lower-cpu-cost.md)
