@@ -29,6 +29,8 @@ pub struct Limits {
     pub spill_after_bytes: usize,
     /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
     pub hint_from_bytes: u64,
+    /// An idle supernode rewrites its new blocks into stripes once they come to this size, which about fills one.
+    pub stripe_from_bytes: u64,
     /// A backup of up to this size has a roll call of its own, if it lies on few disks. A larger one shares the next.
     pub own_roll_call_bytes: u64,
     /// In a grid of more nodes than this, a patient listing first asks the coordinator where to look.
@@ -48,6 +50,7 @@ impl Default for Limits {
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,
+            stripe_from_bytes: 4 << 20,
             own_roll_call_bytes: 32 << 20,
             list_all_up_to_nodes: 32,
             write_window_bytes: 32 << 20,
@@ -57,6 +60,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The longest fragment of a stripe.
+    pub fn stripe_length(&self) -> usize {
+        self.piece_bytes.min(crate::erasure::MAX_STRIPE_LENGTH as usize)
+    }
+
     /// Whether a write of this cost goes ahead of larger ones. By default, that is up to 1 MiB.
     pub fn is_small_write(&self, cost: usize) -> bool {
         cost <= self.write_window_bytes / 32

@@ -152,6 +152,7 @@ fn a_token_that_has_sealed_stores_no_plain_text_under_any_key_unless_that_is_mea
     let script = r#"
         gridvault secret create secret; mkdir in; echo 1 >in/file
         gridvault token create other --role append --domain default --out other.toml
+        gridvault put db/00 in/file
         gridvault --config other.toml put db/01 in/file; gridvault --secret secret put db/02 in/file; gridvault rm db/02
         # A key comes again, is the next of an unknown form, or is like no other.
         for key in db/01 db/03 db/270105 unrelated; do
@@ -159,7 +160,7 @@ fn a_token_that_has_sealed_stores_no_plain_text_under_any_key_unless_that_is_mea
         done
         gridvault put db/03 in/file --unsealed; gridvault put db/03 in/file || echo $?
         gridvault --config other.toml put db/04 in/file; gridvault ls --versions --json | wc -l"#;
-    crate::odd_files::assert_prints(script, "77 77 77 77 77 77 77 77 77 3");
+    crate::odd_files::assert_prints(script, "77 77 77 77 77 77 77 77 77 4");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod conversion;
 mod load;
 mod rewrites;
 mod scrubbing;
+mod striping;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ pub use self::{
     conversion::Conversion,
     load::{Gauge, Load},
     scrubbing::ScrubProgress,
+    striping::{fits_half_a_stripe, striped_containers},
 };
 use crate::{
     QUORUM, SLOTS,

@@ -96,6 +96,11 @@ impl TaskPlanner<'_> {
         self.free_percent().saturating_sub(NEARLY_FULL_PERCENT).clamp(LEAST_GARBAGE_PERCENT, AMPLE_GARBAGE_PERCENT)
     }
 
+    /// With less room, compaction begins at less garbage, and makes stripes of most containers anyway.
+    pub(super) fn has_ample_room(&self) -> bool {
+        self.worthwhile_percent() == AMPLE_GARBAGE_PERCENT
+    }
+
     fn free_percent(&self) -> u8 {
         self.owners().map(|owner| owner.free_percent).min().unwrap_or(100)
     }

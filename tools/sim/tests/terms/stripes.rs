@@ -238,3 +238,58 @@ fn blocks_that_wait_for_their_rescue_do_not_count_as_lost() {
     let lost = before.iter().filter(|(_, at)| at.payload.pieces().any(|it| it.slot < 4));
     assert_eq!(grid.status().lost_blocks, lost.count() as u64);
 }
+
+/// A grid that stripes at idle times, with one backup that it has yet to get to.
+fn about_to_stripe() -> (SimGrid, Bytes) {
+    let mut shape = Shape::default();
+    (shape.settings.container_bytes, shape.limits.stripe_from_bytes) = (1 << 20, 20_000);
+    let grid = SimGrid::new(7, shape);
+    let content = grid.data(40_000);
+    grid.back_up("kept", &content);
+    (grid, content)
+}
+
+fn is_one_stripe(grid: &SimGrid) -> bool {
+    let leaves = leaves(grid);
+    leaves.iter().all(|(_, at)| at.shares_fragments_with(&leaves[0].1))
+}
+
+#[test]
+fn an_idle_grid_stripes_its_new_blocks_once_and_a_busy_one_does_not() {
+    let (grid, _) = about_to_stripe();
+    for _ in 0..30 {
+        grid.back_up("trickle", &grid.data(50));
+        grid.wait(Duration::from_secs(1));
+    }
+    assert!(!grid.has_reached("striping at an idle time"));
+    grid.wait(MINUTE);
+    assert!(is_one_stripe(&grid));
+    let before = leaves(&grid);
+
+    // Neither a little new data nor a new leader has it recoded again.
+    grid.back_up("small", &grid.data(2_000));
+    grid.blackout();
+    grid.settle();
+    grid.wait(5 * MINUTE);
+    let after = leaves(&grid);
+    assert!(before.iter().all(|leaf| after.contains(leaf)) && !is_one_stripe(&grid));
+    grid.restore_all().unwrap();
+}
+
+#[test]
+fn r11_striping_that_is_cut_short_holds_nobody_up_and_loses_nothing() {
+    let (grid, _) = about_to_stripe();
+    grid.hold(Leg::Request, |_, fill: Fill| fill.shard.slot == 5 && !fill.recoded.row.is_empty());
+    grid.wait(Duration::from_secs(15));
+    grid.assert_reached("a held request");
+    assert!(grid.status().settled && !is_one_stripe(&grid));
+    grid.strike(&grid.peers()[..3], ProcessFault::Kill);
+    grid.wait(Duration::from_secs(10));
+    assert_eq!(grid.restore_all(), Ok(1));
+    grid.let_go();
+    grid.blackout();
+    grid.settle();
+    grid.wait(MINUTE);
+    assert!(is_one_stripe(&grid));
+    assert_eq!(grid.restore_all(), Ok(1));
+}

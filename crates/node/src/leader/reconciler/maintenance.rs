@@ -18,9 +18,10 @@ use futures::{
 };
 use gridvault_block::Address;
 use gridvault_protocol::{
+    erasure::Payload,
     SLOTS,
     health::{Event, Filled, Repair},
-    maintenance::{Conversion, MaintenanceTask, Urgency},
+    maintenance::{fits_half_a_stripe, Conversion, MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record},
     map::Position,
     rescue::Lengths,
@@ -280,6 +281,11 @@ impl Reconciler {
                 None => copies.push((address, location)),
             }
         }
+        // Many domains write at once, and a restore reads one. Within each, the blocks keep their order.
+        recodings.sort_by_cached_key(|(address, from, parity)| {
+            let is_large = !fits_half_a_stripe(&Payload { parity: *parity, ..from.payload }, &self.limits);
+            (*parity as u8, is_large, state.index.get(address).map(|entry| entry.shape.domain))
+        });
         let priority = Priority { urgency: Urgency::Deferrable, leaves_room: conversion == Some(Conversion::BothWays) };
         self.rewrite(state, copies, recodings, priority).await
     }

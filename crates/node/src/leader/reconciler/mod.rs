@@ -30,7 +30,7 @@ use gridvault_protocol::{
     domains::Domains,
     health::{Agenda, Event, FailedReads, Look, Surveyed},
     limits::Limits,
-    maintenance::{Conversion, MaintenanceTask, TaskPlanner},
+    maintenance::{striped_containers, Conversion, MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
     map::{Map, Position, Supernode},
     release::{HeldFile, redundant, to_take_over},
@@ -293,6 +293,12 @@ impl Reconciler {
         let wants_checkpoint = planner.wants_checkpoint();
 
         let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
+        // What striping has left to sweep is no work that anybody waits for.
+        history.is_striping &= unswept && !tasks.rewriting;
+        let awaits_sweep = unswept && !history.is_striping;
+        if !unswept && !tasks.rewriting {
+            history.is_striping = self.add_stripings(&planner, &state, &mut history.striped, &mut tasks.list).await;
+        }
         let mut survey = self.reach.read().summarize(surveyed, unconfirmed);
         *self.to_take_over.lock() = if survey.lost_blocks > 0 { to_take_over(surveyed) } else { BTreeSet::new() };
         let is_sure =
@@ -306,7 +312,7 @@ impl Reconciler {
         };
         survey.awaits_checkpoint = wants_checkpoint && !self.has_checkpointed.load(Relaxed);
         survey.awaits_close = tasks.awaits_close;
-        survey.rewriting = tasks.rewriting || unswept;
+        survey.rewriting = tasks.rewriting || awaits_sweep;
         survey.lacks_room = tasks.lacks_room && !unswept;
         survey.unconverted_bytes = match conversion {
             Conversion::BothWays => convertible_bytes,
@@ -342,6 +348,30 @@ impl Reconciler {
             [] if waiting => Next::Pause(WAITING_PAUSE.max(counting)),
             [] => Next::Pause(healthy_pause(&state)),
         }
+    }
+
+    /// Returns whether there are any. The index is read only if some containers are not known to be `striped`.
+    async fn add_stripings(
+        &self,
+        planner: &TaskPlanner<'_>,
+        state: &Arc<State>,
+        striped: &mut BTreeSet<ContainerId>,
+        tasks: &mut Vec<MaintenanceTask>,
+    ) -> bool {
+        if planner.stripings(tasks, striped, &self.limits).is_empty() {
+            return false;
+        }
+        let (state, limits) = (state.clone(), self.limits);
+        *striped = self.host.compute_bulk(move || striped_containers(&state, &limits)).await;
+        let stripings = planner.stripings(tasks, striped, &limits);
+        let has_some = !stripings.is_empty();
+        if has_some {
+            gridvault_protocol::mark("striping at an idle time");
+            // A scheduled scrub goes on beside them.
+            tasks.truncate(1);
+            tasks.extend(stripings);
+        }
+        has_some
     }
 
     async fn find_unconverted(&self, state: &Arc<State>, map: &Map, conversion: Conversion) -> BTreeSet<ContainerId> {
@@ -380,6 +410,10 @@ struct History {
     holdings: [Holdings; SLOTS],
     /// The kinds of task that were lingering when the survey began.
     lingering: Vec<Kind>,
+    /// See [`striped_containers`].
+    striped: BTreeSet<ContainerId>,
+    /// The last rewrites were only for stripes.
+    is_striping: bool,
 }
 
 /// What to do after a survey.

@@ -11,7 +11,7 @@ use gridvault_api::Parity;
 use gridvault_block::{Address, Compressed};
 use gridvault_protocol::{
     SLOTS,
-    erasure::{MAX_STRIPE_LENGTH, Payload, encode_stripe},
+    erasure::{Payload, encode_stripe},
     health::{Event, FailedRead},
     invariant,
     maintenance::Urgency,
@@ -130,7 +130,7 @@ impl Reconciler {
         let row_bytes = recodings.iter().map(new_share).sum();
         let rows = std::array::from_fn(|_| Vec::with_capacity(row_bytes));
         let mut new = NewContainer { id: into, copied_length, rows, moves };
-        for step in stripes(recodings, self.limits.piece_bytes.min(MAX_STRIPE_LENGTH as usize)) {
+        for step in stripes(recodings, self.limits.stripe_length()) {
             let (blocks, step) = (self.read(state, step, urgency).await?, step.to_vec());
             let add = move || {
                 new.add(&step, &blocks);
