@@ -4,16 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_api::{self as api, StoredBlock};
+use gridvault_api::{self as api, MAX_ADDRESSES, StoredBlock};
 use gridvault_block::{Address, Block, Child, Codec, Header, MAX_HEIGHT, Salt};
 use gridvault_platform::completion;
 use gridvault_seal::{Packer, max_packed_bytes};
 
-use super::packed::{Blocks, Opener, bases_of, is_delta};
+use super::packed::{Blocks, Opener, bases_of, is_delta, stored_bytes};
 use crate::{
     Error, Result,
     gateways::Turn,
-    pacing::Pacing,
     session::Session,
     tree::{Part, not_as_described},
 };
@@ -84,14 +83,30 @@ fn distrust(session: &Session, turn: Turn, error: &Error) {
 /// Fetches the first of the `wanted` blocks with their bases, unless those are `given`. It takes all that fit into the room of a
 /// batch of `batch_bytes`, and at least one.
 pub(super) async fn fetch(session: &Session, wanted: &[Wanted], given: Blocks, batch_bytes: u64) -> Result<Fetched> {
-    fetch_chains(session, wanted, given, batch_bytes.saturating_mul(MAX_GROWTH_BY_BASES + 1), |_| true).await
+    let scope =
+        Scope { most_bytes: batch_bytes.saturating_mul(MAX_GROWTH_BY_BASES + 1), savings: 1, follows: |_| true };
+    fetch_chains(session, wanted, given, scope).await
 }
 
-/// Like [`fetch`], for deltas and the deltas among their bases. Returns those, and [`Fetched::count`].
-pub(super) async fn fetch_deltas(session: &Session, wanted: &[Wanted]) -> Result<(Blocks, usize)> {
-    let is_a_delta = |base: &Child| base.subtree.height.has_deltas();
-    let fetched = fetch_chains(session, wanted, Blocks::new(), total_bytes(wanted), is_a_delta).await?;
+/// Like [`fetch`], for deltas and the deltas among their bases, whose content is likely to be `savings` times their size. Returns
+/// those, and [`Fetched::count`].
+pub(super) async fn fetch_deltas(
+    session: &Session,
+    wanted: &[Wanted],
+    savings: u64,
+    most_bytes: u64,
+) -> Result<(Blocks, usize)> {
+    let scope = Scope { most_bytes, savings: savings as usize, follows: |base| base.subtree.height.has_deltas() };
+    let fetched = fetch_chains(session, wanted, Blocks::new(), scope).await?;
     Ok((fetched.blocks, fetched.count))
+}
+
+/// What a fetch takes.
+#[derive(Clone, Copy)]
+struct Scope {
+    most_bytes: u64,
+    savings: usize,
+    follows: fn(&Child) -> bool,
 }
 
 fn total_bytes(wanted: &[Wanted]) -> u64 {
@@ -103,25 +118,21 @@ async fn fetch_chains(
     session: &Session,
     mut wanted: &[Wanted],
     blocks: Blocks,
-    most_bytes: u64,
-    follows: fn(&Child) -> bool,
+    scope @ Scope { most_bytes, follows, .. }: Scope,
 ) -> Result<Fetched> {
     let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks, count: 0 };
     loop {
         let mut needed = needs(session, wanted, &fetched.blocks, follows);
-        let held_bytes: u64 = fetched.blocks.values().map(|block| block.compressed.bytes.len() as u64).sum();
         let is_lacking = |(address, _): &Wanted| !fetched.blocks.contains_key(address);
-        if held_bytes > most_bytes && wanted.len() > 1 && needed.iter().any(is_lacking) {
+        if stored_bytes(&fetched.blocks) > most_bytes && wanted.len() > 1 && needed.iter().any(is_lacking) {
             wanted = &wanted[..wanted.len() / 2];
             let kept = BTreeSet::from_iter(needs(session, wanted, &fetched.blocks, follows).iter().map(|it| it.0));
             fetched.blocks.retain(|address, _| kept.contains(address));
             continue;
         }
         needed.retain(is_lacking);
-        let room = if wanted.len() == 1 { usize::MAX } else { (most_bytes as usize).max(1) };
-        needed.truncate(Pacing::fitting(room, needed.iter().map(|(_, bytes)| bytes.unwrap_or(0) as usize)).0);
         // A block of the wrong size fails when it is checked, before anything is missed.
-        if needed.is_empty() || !fetched.add(session, &needed).await? {
+        if needed.is_empty() || !fetched.add(session, &needed, scope).await? {
             return Ok(Fetched { count: wanted.len(), ..fetched });
         }
     }
@@ -157,20 +168,23 @@ fn strip_padding(reply: &mut [StoredBlock]) {
 }
 
 impl Fetched {
-    /// Fetches distinct blocks. Returns false, and stops early, if a reply has a block of the wrong size.
-    async fn add(&mut self, session: &Session, mut unread: &[Wanted]) -> Result<bool> {
+    /// Fetches distinct blocks, until it has all or too much. Returns false if a reply has a block of the wrong size.
+    async fn add(&mut self, session: &Session, mut unread: &[Wanted], scope: Scope) -> Result<bool> {
+        let mut held_bytes = stored_bytes(&self.blocks);
         while !unread.is_empty() {
             self.turn = session.client.gateways.current().0;
-            let mut stored = read_some(session, &Vec::from_iter(unread)).await?;
+            let asked = Vec::from_iter(unread.iter().take(MAX_ADDRESSES));
+            let mut stored = read_saving(session, &asked, scope.savings).await?;
             stored.truncate(unread.len());
             let (read, rest) = unread.split_at(stored.len());
             let as_described = read.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
             if as_described {
                 strip_padding(&mut stored);
             }
+            held_bytes += stored.iter().map(|block| block.compressed.bytes.len() as u64).sum::<u64>();
             self.blocks.extend(read.iter().map(|(address, _)| *address).zip(stored));
-            if !as_described {
-                return Ok(false);
+            if !as_described || held_bytes > scope.most_bytes {
+                return Ok(as_described);
             }
             unread = rest;
         }
@@ -216,9 +230,15 @@ fn likely_bytes((_, data_bytes): &Wanted) -> usize {
 }
 
 pub(crate) async fn read_some(session: &Session, wanted: &[&Wanted]) -> Result<Vec<StoredBlock>> {
+    read_saving(session, wanted, 1).await
+}
+
+/// For blocks whose content is likely to be `savings` times their size.
+async fn read_saving(session: &Session, wanted: &[&Wanted], savings: usize) -> Result<Vec<StoredBlock>> {
     let pacing = &session.client.reads;
     let reading = session.read(|gateway| {
-        let (count, bytes) = pacing.next_call(&*gateway, wanted.iter().copied().map(likely_bytes));
+        let (count, _) = pacing.next_call(&*gateway, wanted.iter().map(|it| likely_bytes(it).div_ceil(savings)));
+        let bytes: usize = wanted[..count].iter().copied().map(likely_bytes).sum();
         let read = async move {
             let addresses = wanted[..count].iter().map(|(address, _)| *address).collect();
             // A delta may have a hundredth of its content's size, and would make a slow link seem fast.

@@ -15,6 +15,10 @@ const MAX_KEPT_BYTES: usize = 4 << 20;
 /// Blocks as a gateway has sent them.
 pub(super) type Blocks = BTreeMap<Address, StoredBlock>;
 
+pub(super) fn stored_bytes(blocks: &Blocks) -> u64 {
+    blocks.values().map(|block| block.compressed.bytes.len() as u64).sum()
+}
+
 pub(super) fn is_delta(block: &StoredBlock) -> bool {
     block.compressed.codec == Codec::Packed && !block.children.is_empty()
 }

@@ -4,53 +4,77 @@
 //! nodes and a seek on most disks. So the deltas of many batches are fetched first. They tell which whole blocks each leaf needs,
 //! and a batch ends before those take too much memory.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use gridvault_block::Address;
 
 use super::{
     fetch::{MAX_GROWTH_BY_BASES, fetch_deltas, wanted},
-    packed::{Blocks, bases_of},
+    packed::{Blocks, bases_of, stored_bytes},
 };
 use crate::{Error, Result, session::Session, tree::Part};
 
 const MAX_LEAVES_IN_BATCH: usize = 2048;
-/// A group's deltas have the content of one batch, or of up to so many if those of the last group were small.
+/// The deltas of a group take about the room of one batch, and have the content of so many at most.
 const MAX_BATCHES_IN_GROUP: u64 = 8;
+/// What the first groups go by. See [`Grouper::savings`].
+const USUAL_SAVINGS: u64 = 6;
 
-/// Neighbouring leaves, with the deltas among them and among their bases.
+/// Neighbouring leaves, with the deltas among them and among their bases. It may lack some, which their batch then fetches.
 pub(super) struct Group {
     pub leaves: Vec<Part>,
-    pub deltas: Arc<Blocks>,
+    pub deltas: Blocks,
 }
 
-#[derive(Default)]
 pub(super) struct Grouper {
-    /// How many times their own size the content of the last group's deltas was.
-    savings: u64,
+    /// How many times the size of its chains the content of the last group's deltas was.
+    savings: Arc<AtomicU64>,
+    /// The size of a batch on a fast link.
+    room_bytes: u64,
 }
 
 impl Grouper {
-    /// The group of the first of `leaves`, which has at least one.
-    pub async fn first_group(&mut self, session: &Session, leaves: &[Part], batch_bytes: u64) -> Result<Group> {
-        let most_bytes = batch_bytes.saturating_mul((self.savings / 2).clamp(1, MAX_BATCHES_IN_GROUP));
-        let (mut places, mut bytes) = (Vec::new(), 0);
-        let mut all = (0..leaves.len()).filter(|place| leaves[*place].child.subtree.height.has_deltas());
-        while (places.is_empty() || bytes < most_bytes && places.len() < MAX_LEAVES_IN_BATCH)
-            && let Some(place) = all.next()
-        {
-            bytes += leaves[place].child.subtree.bytes;
-            places.push(place);
-        }
-        let (deltas, count) = match fetch_deltas(session, &wanted(places.iter().map(|place| &leaves[*place]))).await {
-            // The batch that needs a lost block fails by itself, and the reader gets those before it.
-            Err(Error::Broken(_)) => (Blocks::new(), places.len()),
-            fetched => fetched?,
+    pub fn new(room_bytes: u64) -> Self {
+        Self { savings: Arc::new(USUAL_SAVINGS.into()), room_bytes }
+    }
+
+    /// Takes at least one of the first `leaves`, and returns the work that fetches their deltas.
+    pub fn take_group(
+        &self,
+        session: &Arc<Session>,
+        leaves: &mut Vec<Part>,
+        batch_bytes: u64,
+    ) -> impl Future<Output = Result<Group>> + Send + use<> {
+        let times = (self.savings.load(Relaxed) * 3 / 4).clamp(1, MAX_BATCHES_IN_GROUP);
+        let (mut deltas, mut bytes) = (Vec::new(), 0);
+        let fits = |leaf: &&Part| {
+            let is_full = bytes >= batch_bytes.saturating_mul(times).max(1) || deltas.len() == MAX_LEAVES_IN_BATCH;
+            let is_delta = leaf.child.subtree.height.has_deltas();
+            if is_delta && !is_full {
+                bytes += leaf.child.subtree.bytes;
+                deltas.push(**leaf);
+            }
+            !(is_delta && is_full)
         };
-        let stored_bytes = deltas.values().map(|delta| delta.compressed.bytes.len() as u64).sum();
-        self.savings = bytes.checked_div(stored_bytes).unwrap_or(self.savings);
-        let end = places.get(count).copied().or_else(|| all.next()).unwrap_or(leaves.len());
-        Ok(Group { leaves: leaves[..end].to_vec(), deltas: deltas.into() })
+        let count = leaves.iter().take_while(fits).count();
+        let (leaves, room_bytes) = (Vec::from_iter(leaves.drain(..count)), self.room_bytes);
+        let (session, savings) = (session.clone(), self.savings.clone());
+        async move {
+            let (blocks, whole) = match fetch_deltas(&session, &wanted(&deltas), times, room_bytes).await {
+                // The batch that needs a lost block fails by itself, and the reader gets those before it.
+                Err(Error::Broken(_)) => (Blocks::new(), &deltas[..0]),
+                fetched => fetched.map(|(blocks, count)| (blocks, &deltas[..count]))?,
+            };
+            let content_bytes: u64 = whole.iter().map(|delta| delta.child.subtree.bytes).sum();
+            content_bytes.checked_div(stored_bytes(&blocks)).inspect(|it| savings.store(*it, Relaxed));
+            Ok(Group { leaves, deltas: blocks })
+        }
     }
 }
 
@@ -62,7 +86,7 @@ pub(super) struct Plan {
     content_bytes: u64,
     /// The distinct blocks that are to be fetched, and the size of their content.
     wholes: BTreeSet<Address>,
-    whole_bytes: u64,
+    pub whole_bytes: u64,
 }
 
 impl Plan {

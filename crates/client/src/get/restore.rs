@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridvault_api as api;
 use gridvault_block::{Block, Salt};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
     cache::{BlockCache, Hits},
-    fetch::{Fetched, fetch, wanted},
+    fetch::{Fetched, MAX_GROWTH_BY_BASES, fetch, wanted},
     packed::Blocks,
     plan::{Group, Grouper, Plan},
     substitutes::Substitutes,
@@ -22,13 +22,15 @@ use super::{
 };
 use crate::{Error, Result, session::Session, tree::Part};
 
-/// How many batches are being fetched or decompressed at once. They divide the window equally.
+/// At least so many batches are being fetched or decompressed at once. They divide the window equally.
 pub(super) const BATCHES: usize = 3;
+/// A wider window has more batches, since a reply could not hold a larger one.
+const MAX_BATCH_BYTES: usize = 12 << 20;
 /// How many decompression jobs a batch is divided into, and how many jobs may run ahead of the reader.
 pub(super) const JOBS: usize = 8;
-/// A restore of at least this many windows spreads its batches over [`GATEWAYS`] gateways, because one gateway passes
+/// A restore of at least this many batches spreads them over [`GATEWAYS`] gateways, because one gateway passes
 /// on only about 1 GB/s for each of its threads. For a shorter restore the extra connections are not worth their cost.
-const LONG_WINDOWS: u64 = 12;
+const LONG_BATCHES: u64 = 36;
 const GATEWAYS: usize = 3;
 
 /// The outcome of a task that is already running.
@@ -61,6 +63,9 @@ struct Batch {
     rest: Vec<Part>,
 }
 
+/// A batch that is being fetched, and its share of the memory for whole blocks.
+type Started = (PendingResult<Batch>, Option<OwnedSemaphorePermit>);
+
 impl Restore {
     /// An error is queued behind the data, so that the reader still gets all that comes before it.
     pub async fn run(&self, mut walk: TreeWalk, jobs: &Jobs) -> Result<()> {
@@ -76,10 +81,12 @@ impl Restore {
             drop(jobs.send(ready(pieces(&self.ranges, &[*part], std::slice::from_ref(only))).boxed()).await);
             return Ok(());
         }
-        let ((groups, grouped), (batches, fetched)) = (mpsc::channel(1), mpsc::channel(BATCHES - 1));
+        let at_once = (self.session.client.options.window_bytes / MAX_BATCH_BYTES).max(BATCHES);
+        let ((groups, grouped), (batches, fetched)) =
+            (mpsc::channel(at_once.div_ceil(3) + 1), mpsc::channel(at_once - 1));
         let grouping = async move {
             if let Err(error) = self.group(visits, walk, &groups).await {
-                drop(groups.send(Err(error)).await);
+                drop(groups.send(ready(Err(error)).boxed()).await);
             }
             Ok(())
         };
@@ -96,7 +103,7 @@ impl Restore {
     }
 
     fn batch_bytes(&self) -> u64 {
-        (self.session.client.options.window_bytes / BATCHES) as u64
+        (self.session.client.options.window_bytes / BATCHES).min(MAX_BATCH_BYTES) as u64
     }
 
     /// On a slow link, large batches would all end together, and keep the reader waiting for minutes.
@@ -107,43 +114,51 @@ impl Restore {
 
     /// The sessions that fetch the batches in rotation, each from a different gateway.
     fn sessions(&self) -> Vec<Arc<Session>> {
-        let is_long = self.bytes() >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
+        let is_long = self.bytes() >= LONG_BATCHES * self.batch_bytes();
         let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.rotated(steps));
         [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
     }
 
-    /// Walks on from the first `visits`, and fetches the deltas.
-    async fn group(&self, visits: Vec<Visit>, mut walk: TreeWalk, groups: &mpsc::Sender<Result<Group>>) -> Result<()> {
+    /// Walks on from the first `visits`, and starts to fetch the deltas of each group.
+    async fn group(
+        &self,
+        visits: Vec<Visit>,
+        mut walk: TreeWalk,
+        groups: &mpsc::Sender<PendingResult<Group>>,
+    ) -> Result<()> {
         let leaves_among = |visits: Vec<Visit>| Vec::from_iter(visits.iter().map(|it| it.part).filter(Part::is_leaf));
-        let (mut grouper, mut leaves) = (Grouper::default(), leaves_among(visits));
+        let (grouper, mut leaves) = (Grouper::new(self.batch_bytes()), leaves_among(visits));
         while let Ok(permit) = groups.reserve().await {
             while leaves.is_empty() {
                 let Some(visits) = walk.next(&self.session, |part| self.choose(part)).await? else { return Ok(()) };
                 leaves = leaves_among(visits);
             }
-            let group = grouper.first_group(&self.session, &leaves, self.paced_batch_bytes()).await?;
-            leaves.drain(..group.leaves.len());
-            permit.send(Ok(group));
+            permit.send(self.start(grouper.take_group(&self.session, &mut leaves, self.paced_batch_bytes())));
         }
         Ok(())
     }
 
     /// Cuts the groups into batches, and starts to fetch each.
-    async fn plan(&self, mut groups: mpsc::Receiver<Result<Group>>, batches: mpsc::Sender<PendingResult<Batch>>) {
+    async fn plan(&self, mut groups: mpsc::Receiver<PendingResult<Group>>, batches: mpsc::Sender<Started>) {
         let (mut sessions, mut may_probe) = (self.sessions(), self.bytes() > self.batch_bytes());
         let (mut plan, mut batch_bytes) = (Plan::default(), 0);
-        let mut start = async |Plan { leaves, deltas, .. }| {
+        // However wide the window is, the batches with the most bases are fetched only so many at a time.
+        let room_bytes = (self.batch_bytes() * MAX_GROWTH_BY_BASES).max(1) as u32;
+        let room = Arc::new(Semaphore::new(BATCHES * room_bytes as usize));
+        let mut start = async |Plan { leaves, deltas, whole_bytes, .. }| {
             // In a long restore, one small batch is enough to show how fast the link is. Disks do not read ahead for it.
             let is_probe = take(&mut may_probe) && self.paced_batch_bytes() < self.batch_bytes();
             let Ok(permit) = batches.reserve().await else { return };
+            let share = room.clone().acquire_many_owned(whole_bytes.min(room_bytes.into()) as u32).await.ok();
             let fetching = self.start(self.clone().fetch_batch(sessions[0].clone(), leaves, deltas));
             sessions.rotate_left(1);
-            permit.send(if is_probe { ready(fetching.await).boxed() } else { fetching });
+            permit.send((if is_probe { ready(fetching.await).boxed() } else { fetching }, share));
         };
         let failure = loop {
-            let Group { leaves, deltas } = match groups.recv().await {
-                Some(Ok(group)) => group,
-                end => break end.and_then(Result::err),
+            let Some(group) = groups.recv().await else { break None };
+            let Group { leaves, deltas } = match group.await {
+                Ok(group) => group,
+                Err(error) => break Some(error),
             };
             for leaf in leaves {
                 if plan.leaves.is_empty() {
@@ -159,7 +174,7 @@ impl Restore {
             start(plan).await;
         }
         if let Some(error) = failure {
-            drop(batches.send(ready(Err(error)).boxed()).await);
+            drop(batches.send((ready(Err(error)).boxed(), None)).await);
         }
     }
 
@@ -177,8 +192,8 @@ impl Restore {
         Ok(Batch { leaves, hits: hits.into(), fetched, session, rest })
     }
 
-    async fn open(&self, mut batches: mpsc::Receiver<PendingResult<Batch>>, jobs: &Jobs) -> Result<()> {
-        while let Some(batch) = batches.recv().await {
+    async fn open(&self, mut batches: mpsc::Receiver<Started>, jobs: &Jobs) -> Result<()> {
+        while let Some((batch, _share)) = batches.recv().await {
             let mut batch = batch.await?;
             while self.open_batch(&batch, jobs).await && !batch.rest.is_empty() {
                 let (session, rest) = (batch.session.clone(), take(&mut batch.rest));

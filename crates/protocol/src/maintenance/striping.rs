@@ -59,9 +59,12 @@ impl TaskPlanner<'_> {
         if !(is_idle && is_healthy && self.has_ample_room()) {
             return Vec::new();
         }
-        let is_due = |it: &&Finding| !striped.contains(&it.id) && !self.state.inherits(it.id) && it.container.has_data();
-        let (open, closed): (Vec<_>, Vec<_>) = self.rewritable().rev().filter(is_due).partition(|it| self.is_open(it.id));
-        let bytes = |some: &[&Finding]| QUORUM as u64 * some.iter().map(|it| u64::from(it.container.live_bytes)).sum::<u64>();
+        let is_due =
+            |it: &&Finding| !striped.contains(&it.id) && !self.state.inherits(it.id) && it.container.has_data();
+        let (open, closed): (Vec<_>, Vec<_>) =
+            self.rewritable().rev().filter(is_due).partition(|it| self.is_open(it.id));
+        let bytes =
+            |some: &[&Finding]| QUORUM as u64 * some.iter().map(|it| u64::from(it.container.live_bytes)).sum::<u64>();
         if bytes(&open) + bytes(&closed) < limits.stripe_from_bytes {
             return Vec::new();
         }

@@ -18,10 +18,10 @@ use futures::{
 };
 use gridvault_block::Address;
 use gridvault_protocol::{
-    erasure::Payload,
     SLOTS,
+    erasure::Payload,
     health::{Event, Filled, Repair},
-    maintenance::{fits_half_a_stripe, Conversion, MaintenanceTask, Urgency},
+    maintenance::{Conversion, MaintenanceTask, Urgency, fits_half_a_stripe},
     manifest::{ContainerId, Location, Record},
     map::Position,
     rescue::Lengths,

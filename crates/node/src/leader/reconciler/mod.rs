@@ -30,7 +30,7 @@ use gridvault_protocol::{
     domains::Domains,
     health::{Agenda, Event, FailedReads, Look, Surveyed},
     limits::Limits,
-    maintenance::{striped_containers, Conversion, MaintenanceTask, TaskPlanner},
+    maintenance::{Conversion, MaintenanceTask, TaskPlanner, striped_containers},
     manifest::ContainerId,
     map::{Map, Position, Supernode},
     release::{HeldFile, redundant, to_take_over},
