@@ -1,6 +1,9 @@
 //! Fetching blocks from a gateway, and verifying them against their addresses (R2).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -9,7 +12,7 @@ use gridvault_block::{Address, Block, Child, Codec, Header, MAX_HEIGHT, Salt};
 use gridvault_platform::completion;
 use gridvault_seal::{Packer, max_packed_bytes};
 
-use super::packed::{Blocks, Opener, bases_of, is_delta, stored_bytes};
+use super::packed::{Blocks, Opener, Shelf, bases_of, is_delta, stored_bytes};
 use crate::{
     Error, Result,
     gateways::Turn,
@@ -42,6 +45,7 @@ pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wante
 pub(crate) struct Fetched {
     turn: Turn,
     blocks: Blocks,
+    shelf: Arc<Shelf>,
     /// So many of the wanted blocks, from the first, have all that they need here.
     pub count: usize,
 }
@@ -85,7 +89,8 @@ fn distrust(session: &Session, turn: Turn, error: &Error) {
 pub(super) async fn fetch(session: &Session, wanted: &[Wanted], given: Blocks, batch_bytes: u64) -> Result<Fetched> {
     let scope =
         Scope { most_bytes: batch_bytes.saturating_mul(MAX_GROWTH_BY_BASES + 1), savings: 1, follows: |_| true };
-    fetch_chains(session, wanted, given, scope).await
+    let fetched = fetch_chains(session, wanted, given, scope).await?;
+    Ok(Fetched { shelf: Shelf::for_bases_in(&fetched.blocks).into(), ..fetched })
 }
 
 /// Like [`fetch`], for deltas and the deltas among their bases, whose content is likely to be `savings` times their size. Returns
@@ -120,7 +125,7 @@ async fn fetch_chains(
     blocks: Blocks,
     scope @ Scope { most_bytes, follows, .. }: Scope,
 ) -> Result<Fetched> {
-    let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks, count: 0 };
+    let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks, shelf: Arc::default(), count: 0 };
     loop {
         let mut needed = needs(session, wanted, &fetched.blocks, follows);
         let is_lacking = |(address, _): &Wanted| !fetched.blocks.contains_key(address);
@@ -198,11 +203,9 @@ impl Fetched {
         let needed = wanted.iter().map(|it| it.0).chain(bases.iter().flatten().flatten().map(|base| base.address));
         let stored: Blocks = needed.filter_map(|address| Some((address, self.blocks.get(&address)?.clone()))).collect();
         let (wanted, packer, opens) = (wanted.to_vec(), session.client.packer(salt), !session.leaves_packed);
-        let (done, outcome) = completion();
-        session
-            .client
-            .host
-            .compute_boxed(Box::new(move || done.send(bases.and_then(|_| check(&packer, opens, &wanted, &stored)))));
+        let ((done, outcome), shelf) = (completion(), self.shelf.clone());
+        let checking = move || done.send(bases.and_then(|_| check(&packer, opens, &wanted, &stored, &shelf)));
+        session.client.host.compute_boxed(Box::new(checking));
         Checking { turn: self.turn, outcome: Box::pin(outcome) }
     }
 }
@@ -265,9 +268,9 @@ async fn read_saving(session: &Session, wanted: &[&Wanted], savings: usize) -> R
 }
 
 /// Decompresses and verifies blocks, and `opens` the packed ones. A repeated block is decompressed only once.
-fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks) -> Result<Vec<Block>> {
+fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks, shelf: &Shelf) -> Result<Vec<Block>> {
     let (mut checked, mut opener) =
-        (BTreeMap::<Address, Block>::new(), Opener { packer, blocks, contents: BTreeMap::new() });
+        (BTreeMap::<Address, Block>::new(), Opener { packer, blocks, shelf, contents: BTreeMap::new() });
     let check = |&(address, bytes): &Wanted| {
         let block =
             blocks.get(&address).filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
@@ -280,6 +283,9 @@ fn check(packer: &Packer, opens: bool, wanted: &[Wanted], blocks: &Blocks) -> Re
         } else {
             block.clone().verify(packer.salt, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block()
         };
+        if opens && block.children.is_empty() {
+            shelf.offer(address, &block.data);
+        }
         checked.insert(address, block.clone());
         Ok(block)
     };

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use gridvault_api::StoredBlock;
 use gridvault_block::{Address, Child, Codec, Subtree};
 use gridvault_seal::{MAX_NEEDED_BLOCKS, Packer, max_needed_bytes};
+use parking_lot::Mutex;
 
 use crate::{Error, Result, tree::not_as_described};
 
-/// Neighbouring deltas share bases, so this much of their content is kept from one leaf to the next.
-const MAX_KEPT_BYTES: usize = 4 << 20;
+/// The most content that a [`Shelf`] holds. A base that does not fit is opened again for its next use.
+const MAX_SHELVED_BYTES: usize = 24 << 20;
 
 /// Blocks as a gateway has sent them.
 pub(super) type Blocks = BTreeMap<Address, StoredBlock>;
@@ -43,20 +44,54 @@ pub(super) fn bases_of(leaf: Address, blocks: &Blocks) -> Result<Vec<Child>> {
     Ok(bases)
 }
 
+/// The contents of a batch's bases, which its jobs share. Each is kept until the last delta that names it has been opened.
+#[derive(Default)]
+pub(super) struct Shelf(Mutex<Shelved>);
+
+#[derive(Default)]
+struct Shelved {
+    /// With the number of deltas that have yet to ask for each.
+    bases: BTreeMap<Address, (usize, Option<Bytes>)>,
+    bytes: usize,
+}
+
+impl Shelf {
+    pub fn for_bases_in(blocks: &Blocks) -> Self {
+        let mut shelved = Shelved::default();
+        for base in blocks.values().filter(|block| is_delta(block)).flat_map(|delta| &delta.children) {
+            shelved.bases.entry(base.address).or_default().0 += 1;
+        }
+        Self(shelved.into())
+    }
+
+    fn take(&self, address: Address) -> Option<Bytes> {
+        let Shelved { bases, bytes } = &mut *self.0.lock();
+        let (uses, content) = bases.get_mut(&address)?;
+        *uses -= 1;
+        if *uses > 0 { content.clone() } else { bases.remove(&address)?.1.inspect(|it| *bytes -= it.len()) }
+    }
+
+    /// The block must have been verified against its address.
+    pub fn offer(&self, address: Address, content: &Bytes) {
+        let Shelved { bases, bytes } = &mut *self.0.lock();
+        if let Some((_, place @ None)) = bases.get_mut(&address).filter(|_| *bytes < MAX_SHELVED_BYTES) {
+            (*place, *bytes) = (Some(content.clone()), *bytes + content.len());
+        }
+    }
+}
+
 /// Verifies and opens leaves, each of which has passed [`bases_of`].
 pub(super) struct Opener<'a> {
     pub packer: &'a Packer,
     pub blocks: &'a Blocks,
+    pub shelf: &'a Shelf,
+    /// The bases of the present leaf. A hostile chain may reach one by very many paths.
     pub contents: BTreeMap<Address, Bytes>,
 }
 
 impl Opener<'_> {
     pub fn open(&mut self, leaf: Address) -> Result<Bytes> {
-        if self.contents.len() > 4 * MAX_NEEDED_BLOCKS
-            || self.contents.values().map(Bytes::len).sum::<usize>() > MAX_KEPT_BYTES
-        {
-            self.contents.clear();
-        }
+        self.contents.clear();
         self.content(leaf, false)
     }
 
@@ -80,10 +115,10 @@ impl Opener<'_> {
         if self.blocks.get(&address).is_none_or(|it| Subtree::of_block(&it.compressed, &it.children) != Ok(subtree)) {
             return Err(not_as_described(address));
         }
-        if let Some(content) = self.contents.get(&address) {
-            return Ok(content.clone());
-        }
-        let content = self.content(address, true)?;
+        let content = match self.shelf.take(address).or_else(|| self.contents.get(&address).cloned()) {
+            Some(content) => content,
+            None => self.content(address, true).inspect(|content| self.shelf.offer(address, content))?,
+        };
         self.contents.insert(address, content.clone());
         Ok(content)
     }
