@@ -42,6 +42,8 @@ pub use self::{
 };
 use crate::{Client, Error, Result, session::Session, tree::Part};
 
+const LONE_WINDOW_BYTES: usize = 96 << 20;
+
 /// Byte ranges of a stream, delivered in order. Every byte has been verified against the root. Dropping it stops the
 /// read-ahead.
 pub struct Download {
@@ -65,6 +67,12 @@ pub struct TreeReader {
 }
 
 impl Client {
+    /// A client that reads far ahead, for a process that does nothing else. Hard disks, and busy ones most, answer slowly but in
+    /// parallel.
+    pub fn for_a_lone_restore(&self) -> Self {
+        self.with_options(crate::Options { window_bytes: LONE_WINDOW_BYTES, ..self.options })
+    }
+
     pub fn open(&self, root: &Root) -> TreeReader {
         let substitutes = Substitutes::for_version(root).map(Arc::new);
         TreeReader {

@@ -71,7 +71,7 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect_for_content(grid).await?;
-    let client = &scope.client;
+    let client = &scope.client.for_a_lone_restore();
     let started = Instant::now();
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     scope.check_seal(&root)?;

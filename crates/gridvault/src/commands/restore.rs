@@ -71,7 +71,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     ensure!(!is_to_stdout || args.paths.len() == 1, ONE_FILE);
     ensure!(!is_to_stdout || !args.delete, "--delete needs a directory; write ./- for one of that name");
     let scope = args.domain.connect_for_content(grid).await?;
-    let client = &scope.client;
+    let client = &scope.client.for_a_lone_restore();
     let (started, progress) = (Instant::now(), Arc::<Progress>::default());
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     scope.check_seal(&root)?;
