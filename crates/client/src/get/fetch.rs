@@ -65,7 +65,8 @@ pub(crate) async fn read(session: &Session, salt: Salt, wanted: &[Wanted]) -> Re
 async fn read_after(mut wrong_replies: usize, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
     let mut blocks = Vec::with_capacity(wanted.len());
     while let rest @ [_, ..] = &wanted[blocks.len()..] {
-        let fetched = fetch(session, rest, Blocks::new(), total_bytes(wanted)).await?;
+        let fetched =
+            fetch(session, rest, Blocks::new(), wanted.iter().map(|it| likely_bytes(it) as u64).sum()).await?;
         let Checking { turn, outcome } = fetched.check(session, salt, &rest[..fetched.count]);
         match outcome.await {
             Ok(checked) => blocks.extend(checked),
@@ -112,10 +113,6 @@ struct Scope {
     most_bytes: u64,
     savings: usize,
     follows: fn(&Child) -> bool,
-}
-
-fn total_bytes(wanted: &[Wanted]) -> u64 {
-    wanted.iter().filter_map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
 }
 
 /// Fetches one link of all chains at a time. Whenever it holds over `most_bytes`, it gives up the later half of `wanted`.
