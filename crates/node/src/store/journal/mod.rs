@@ -16,6 +16,8 @@
 //! While the file system is full, small commits go to the [`overflow`] instead.
 
 pub(super) mod overflow;
+#[cfg(test)]
+mod power_cuts;
 mod segment;
 mod sync_times;
 #[cfg(test)]
