@@ -386,14 +386,18 @@ impl Files for Folder {
         drop(self.open.get(name).map(|open| write_back(&open.file, SYNC_FILE_RANGE_WRITE)));
     }
 
+    fn write_back(&self, names: &[String]) -> io::Result<()> {
+        names.iter().for_each(|name| self.start_write_back(name));
+        names.iter().filter_map(|name| self.open.get(name)).try_for_each(|open| self.wait_for_write_back(&open))
+    }
+
     /// Syncs that run at the same time share one commit of the file system's own journal, and one flush of the drive's
     /// cache. One after another, each would pay for its own.
     fn sync_together(&self, names: &[String]) -> io::Result<()> {
         let Some((first, others)) = names.split_first() else { return Ok(()) };
         if !others.is_empty() {
             // With their bytes written beforehand, the syncs all reach the file system's journal at the same moment.
-            names.iter().for_each(|name| self.start_write_back(name));
-            names.iter().filter_map(|name| self.open.get(name)).try_for_each(|open| self.wait_for_write_back(&open))?;
+            self.write_back(names)?;
         }
         thread::scope(|scope| {
             let start = |name| thread::Builder::new().spawn_scoped(scope, move || self.sync_if_there(name));

@@ -118,6 +118,12 @@ pub trait Files: Send + Sync {
     /// Starts to write the file's changes to the device, without waiting. It promises nothing.
     fn start_write_back(&self, _name: &str) {}
 
+    /// Passes the files' changes to the device, and waits for that. It makes nothing durable, but leaves their syncs little
+    /// to do. A failure counts as that of a sync.
+    fn write_back(&self, _names: &[String]) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Like [`Self::sync`] for each of a few files, at about the cost of one. Files that do not exist are passed over.
     fn sync_together(&self, names: &[String]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.sync_if_there(name))

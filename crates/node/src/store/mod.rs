@@ -223,10 +223,14 @@ impl Store {
         piece: bytes::Bytes,
     ) -> Result<(), Fault> {
         let is_sync_due = offset.saturating_add(piece.len() as u64) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES;
+        let is_contended = self.is_contended();
         let write = move |volume: &Volume| {
             let _reservation = reservation;
             volume.write(file, offset, &piece)?;
             volume.measure_space();
+            if is_contended {
+                volume.write_out(&[file])?;
+            }
             if is_sync_due { volume.sync_if_there(file) } else { Ok(()) }
         };
         self.run(write).await

@@ -670,6 +670,17 @@ impl Volume {
     /// The same for several files. See [`Files::sync_together`].
     pub fn sync_together(&self, names: &[FileName]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.write_tail(*name))?;
+        self.sync_without_tails(names)
+    }
+
+    /// Passes all that the files have, with their tails, on to the device. See [`Files::write_back`].
+    pub(super) fn write_out(&self, names: &[FileName]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.write_tail(*name))?;
+        self.change(|files| files.write_back(&Vec::from_iter(names.iter().map(FileName::to_string))))
+    }
+
+    /// Like [`Self::sync_together`], for only what the file system has been given.
+    pub(super) fn sync_without_tails(&self, names: &[FileName]) -> io::Result<()> {
         self.counters.syncs.fetch_add(names.len() as u64, Relaxed);
         self.change(|files| files.sync_together(&Vec::from_iter(names.iter().map(FileName::to_string))))?;
         self.work_bytes.fetch_add(SYNC_BYTES * names.len() as u64, Relaxed);

@@ -7,14 +7,15 @@
 //!
 //! A flush costs a seek and a sync for each file, however little was written to it, and a disk writes to two files for
 //! each of its slots. So a segment grows with the number of files that it touches, and the flushes' cost for a byte is
-//! the same on a disk with hundreds of slots as on one with a few. Appends to so many files also wait in memory, as
-//! [tails](super::tails).
+//! the same on a disk with hundreds of slots as on one with a few. Appends to so many files, and all those on a hard disk,
+//! also wait in memory, as [tails](super::tails).
 //!
 //! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
 //! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
 //!
 //! While the file system is full, small commits go to the [`overflow`] instead.
 
+mod flush;
 pub(super) mod overflow;
 #[cfg(test)]
 mod power_cuts;
@@ -269,7 +270,7 @@ impl Journal {
         let bypassed = direct_writes.iter().map(|direct_write| direct_write.name).collect();
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let limits = self.store.limits;
-        let has_many_files = self.bytes_for_files() > limits.segment_bytes;
+        let has_tails = self.store.is_hard_disk() || self.bytes_for_files() > limits.segment_bytes;
         let write = move |volume: &Volume| {
             let group = encode_group(&edits, &direct_writes, &limits);
             let bytes = 2 * group.len() + direct_writes.iter().map(|it| it.bytes.len()).sum::<usize>();
@@ -284,7 +285,7 @@ impl Journal {
             volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
             edits.iter().try_for_each(|edit| match edit {
-                Edit::Write { name, offset, bytes } if has_many_files => {
+                Edit::Write { name, offset, bytes } if has_tails => {
                     volume.write_behind(*name, *offset, bytes, limits.piece_bytes)
                 }
                 edit => edit.apply(volume),
@@ -365,8 +366,14 @@ impl Journal {
             self.flushed().await;
             let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
             let touched = self.touched.clone();
-            let flush = move |volume: &Volume| flush(volume, &touched, &[segment]).map(|()| volume.preallocate());
-            let flush = async move { store.in_turn(Work::Flush, store.run(flush)).await };
+            let flush = async move {
+                let mut unsynced = touched;
+                if store.is_hard_disk() {
+                    store.sync_in_turns(&std::mem::take(&mut unsynced)).await?;
+                }
+                let flush = move |volume: &Volume| flush(volume, &unsynced, &[segment]).map(|()| volume.preallocate());
+                store.in_turn(Work::Flush, store.run(flush)).await
+            };
             let flush = self.store.host.detach(flush).boxed().shared();
             self.last_flush = Some((flush, std::mem::take(&mut self.touched)));
             (self.segment, self.length) = (self.segment + 1, 0);
