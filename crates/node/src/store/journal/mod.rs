@@ -106,6 +106,8 @@ pub(super) struct Journal {
     /// Those who have asked for a flush, which begins once the last one is over.
     awaiting_flush: Vec<oneshot::Sender<Option<Flush>>>,
     sync_times: SyncTimes,
+    /// When the last commit ended.
+    last_commit: Instant,
     overflow: Overflow,
     /// When a disk that overflows next looks for space.
     next_look: Instant,
@@ -123,6 +125,7 @@ impl Journal {
             last_flush,
             awaiting_flush,
             sync_times: SyncTimes::new(),
+            last_commit: Instant::now(),
             overflow,
             next_look: Instant::now(),
         }
@@ -187,7 +190,9 @@ impl Journal {
     /// commits, it waits a moment for more.
     async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> [Vec<Commit>; 2] {
         let (mut ahead, mut batches, mut weight) = (Vec::new(), Vec::<Commit>::new(), 0);
-        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
+        // A hard disk's last sync has been wait enough.
+        let has_waited = self.store.is_hard_disk() && self.last_commit.elapsed() < GROUP_COMMIT_DELAY;
+        let (mut next, mut gather_until) = (Some(first), (!has_waited).then(|| Instant::now() + GROUP_COMMIT_DELAY));
         let mut has_bulk = false;
         while let Some(request) = next {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Some(Pace::Bulk), _)));
@@ -214,8 +219,10 @@ impl Journal {
                 None => requests.try_recv().ok(),
             };
         }
-        // Going ahead costs a sync. That is worth it only where there are bulk writes to pass.
-        if !has_bulk {
+        // Going ahead costs a sync. That is worth it only where there are bulk writes to pass, and on a hard disk only if
+        // those take longer than that sync.
+        if !has_bulk || (self.store.is_hard_disk() && weight < PIECES_PER_FILE as usize * self.store.limits.piece_bytes)
+        {
             ahead.append(&mut batches);
         }
         [ahead, batches]
@@ -304,6 +311,7 @@ impl Journal {
         self.sync_times.note(began.elapsed() / syncs);
         self.store.turns.is_hard_disk.store(self.sync_times.is_hard_disk(), Relaxed);
         self.store.note_sync(began);
+        self.last_commit = Instant::now();
         Ok(Some(()))
     }
 
