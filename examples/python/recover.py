@@ -97,12 +97,12 @@ def decode(name, body):
     return value
 
 
-def frames(data, offset=0):
+def frames(data, offset=0, salt=0):
     """Yields the body of each frame, and stops at the first frame that is torn or corrupt."""
     while offset + 16 <= len(data):
         length, checksum = struct.unpack_from("<QQ", data, offset)
         body = bytes(data[offset + 16 : offset + 16 + length])
-        if len(body) < length or xxhash.xxh3_64_intdigest(body, length) != checksum:
+        if len(body) < length or xxhash.xxh3_64_intdigest(body, length ^ salt) != checksum:
             return
         yield body
         offset += 16 + length
@@ -124,12 +124,17 @@ def salvage(path: pathlib.Path) -> bytes:
         return read(0, path.stat().st_size)
 
 
-def runs_of_frames(data: bytes) -> Iterator[list[bytes]]:
+def salt_of(segment: pathlib.Path) -> int:
+    number = re.search(r"\d+", segment.name)
+    return int(number[0]) >> 32 if number else 0
+
+
+def runs_of_frames(segment: pathlib.Path) -> Iterator[list[bytes]]:
     """Searches past damage. What it finds there may be a backup's data that only looks like frames."""
-    offset = 0
+    data, offset = salvage(segment), 0
     # A frame's length is not zero, and fits into three bytes.
     while start := re.compile(rb"(?!\0{3})...\0{5}", re.DOTALL).search(data, offset):
-        run = list(frames(data, start.start()))
+        run = list(frames(data, start.start(), salt_of(segment)))
         yield run
         offset = start.start() + max(1, sum(16 + len(body) for body in run))
 
@@ -163,7 +168,7 @@ class Disk:
         self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
         for segment in sorted(self.folder.glob("journal/[0-9]*"), key=lambda path: int(path.name)):
             group = []
-            for kind, entry in (decode("Entry", body) for body in frames(salvage(segment))):
+            for kind, entry in (decode("Entry", body) for body in frames(salvage(segment), 0, salt_of(segment))):
                 if kind == "Edit":
                     group.append(entry)
                 elif kind == "End":
@@ -174,11 +179,13 @@ class Disk:
                         else:
                             self.edits[path].append(edit)
                     group.clear()
+                elif kind == "Stop":
+                    break
         copies = (next(frames(salvage(copy)), None) for copy in sorted(self.folder.glob("overflow/*")))
         for _, edit in next((decode("Overflow", body) for body in copies if body), []):
             self.edits[path_of(edit["name"])].append(edit)
         # Any segment may have fragments that no replay reaches. Each run of frames counts as an earlier file.
-        runs = (run for segment in self.folder.glob("journal/*") for run in runs_of_frames(salvage(segment)))
+        runs = (run for segment in self.folder.glob("journal/*") for run in runs_of_frames(segment))
         for serial, run in enumerate(runs, 2**32):
             for write in container_writes(run):
                 self.edits[f"{path_of(write['name']).replace('/container-', '/unread-')}-{serial}"].append(write)

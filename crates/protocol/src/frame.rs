@@ -20,20 +20,29 @@ impl From<Corrupt> for io::Error {
 }
 
 pub fn append(to: &mut Vec<u8>, value: &impl Serialize) {
-    append_with(to, |to| {
+    append_salted(to, value, 0);
+}
+
+/// Appends a frame that passes its checksum only for a reader with the same `salt`. Plain frames have the salt 0.
+pub fn append_salted(to: &mut Vec<u8>, value: &impl Serialize, salt: u64) {
+    append_body(to, salt, |to| {
         postcard::to_io(value, to).expect("our own types serialize, and a vector takes any write");
     });
 }
 
 /// Appends a frame around whatever `write` appends.
 pub fn append_with(to: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    append_body(to, 0, write);
+}
+
+fn append_body(to: &mut Vec<u8>, salt: u64, write: impl FnOnce(&mut Vec<u8>)) {
     let start = to.len();
     to.extend([0; HEADER_BYTES]);
     write(to);
     let (header, body) = to[start..].split_at_mut(HEADER_BYTES);
     let length = body.len() as u64;
     header[..8].copy_from_slice(&length.to_le_bytes());
-    header[8..].copy_from_slice(&xxh3_64_with_seed(body, length).to_le_bytes());
+    header[8..].copy_from_slice(&xxh3_64_with_seed(body, length ^ salt).to_le_bytes());
 }
 
 /// The length of the body that `value` would make.
@@ -57,11 +66,15 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Corrupt> {
 
 /// Checks the frame at the front of `bytes`, and moves `bytes` past it.
 pub fn take_body<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Corrupt> {
+    take_salted_body(bytes, 0)
+}
+
+fn take_salted_body<'a>(bytes: &mut &'a [u8], salt: u64) -> Result<&'a [u8], Corrupt> {
     let (length, rest) = bytes.split_first_chunk().ok_or(Corrupt)?;
     let (checksum, rest) = rest.split_first_chunk().ok_or(Corrupt)?;
     let length = u64::from_le_bytes(*length);
     let (body, rest) = rest.split_at_checked(length.try_into().map_err(|_| Corrupt)?).ok_or(Corrupt)?;
-    if xxh3_64_with_seed(body, length) != u64::from_le_bytes(*checksum) {
+    if xxh3_64_with_seed(body, length ^ salt) != u64::from_le_bytes(*checksum) {
         return Err(Corrupt);
     }
     *bytes = rest;
@@ -82,12 +95,18 @@ pub struct Reader<R> {
     taken: usize,
     piece_bytes: usize,
     max_frame_bytes: usize,
+    salt: u64,
 }
 
 impl<R: FnMut(u64, usize) -> io::Result<Vec<u8>>> Reader<R> {
     /// `max_frame_bytes` must be the limit that the file's writer keeps to: a longer frame is taken for a corrupt one.
     pub fn new(read: R, span: Range<u64>, piece_bytes: usize, max_frame_bytes: usize) -> Self {
-        Self { read, unread: span, buffer: Vec::new(), taken: 0, piece_bytes, max_frame_bytes }
+        Self { read, unread: span, buffer: Vec::new(), taken: 0, piece_bytes, max_frame_bytes, salt: 0 }
+    }
+
+    /// See [`append_salted`].
+    pub fn salted(self, salt: u64) -> Self {
+        Self { salt, ..self }
     }
 
     /// Where in the file the next frame begins.
@@ -100,7 +119,9 @@ impl<R: FnMut(u64, usize) -> io::Result<Vec<u8>>> Reader<R> {
         let length = self.buffered(HEADER_BYTES)?.first_chunk().map(|length| u64::from_le_bytes(*length));
         let length = length.and_then(|length| usize::try_from(length).ok()?.checked_add(HEADER_BYTES));
         let Some(length) = length.filter(|length| *length <= self.max_frame_bytes) else { return Ok(None) };
-        let value = decode(self.buffered(length)?).ok();
+        let salt = self.salt;
+        let body = take_salted_body(&mut self.buffered(length)?, salt).ok();
+        let value = body.and_then(|body| postcard::from_bytes(body).ok());
         self.taken += if value.is_some() { length } else { 0 };
         Ok(value)
     }

@@ -29,7 +29,6 @@ pub enum Work {
     /// The journal's flush.
     Flush,
     /// Checkpoints, compaction, repair and scrubs.
-    #[allow(dead_code, reason = "its callers are being moved onto it")]
     Background,
 }
 

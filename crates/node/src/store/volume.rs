@@ -690,6 +690,11 @@ impl Volume {
     /// Durably puts a draft in the place of `name`.
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;
+        self.rename(draft, name)
+    }
+
+    /// The same for a file that has been synced.
+    pub(super) fn rename(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.write_tail(name)?;
         let _removing = self.folders.removing.read_recursive();
         self.change_durably(|files| files.rename(&draft.to_string(), &name.to_string()))?;

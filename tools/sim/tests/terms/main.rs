@@ -36,6 +36,7 @@ mod registries;
 mod resuming;
 mod retiring;
 mod returning;
+mod reused_segments;
 mod room_for_repair;
 mod scrubs;
 mod second_grid;

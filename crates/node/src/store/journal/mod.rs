@@ -2,7 +2,7 @@
 //!
 //! A commit is appended to the journal and synced, and only then applied to its files, without a sync. From time to
 //! time the journal begins a new segment and *flushes* the old one in the background: it syncs the files that the
-//! segment touched, and deletes the segment. After a crash, the remaining segments are replayed in order. A commit may
+//! segment touched, and deletes the segment or keeps its file for the [`writer`]. After a crash, the remaining segments are replayed in order. A commit may
 //! be of any size, because it is written and replayed in frames of a bounded size.
 //!
 //! A flush costs a seek and a sync for each file, however little was written to it, and a disk writes to two files for
@@ -24,6 +24,7 @@ mod sync_times;
 #[cfg(test)]
 mod tests;
 pub(super) mod unread;
+mod writer;
 
 use std::{
     collections::BTreeSet,
@@ -46,8 +47,9 @@ use tokio::{
 pub use self::segment::{Unreplayed, has_unread_part, recall, replay, secure};
 use self::{
     overflow::Overflow,
-    segment::{catch_up, encode_group, flush},
+    segment::{catch_up, encode_group, flush, give_up, salt_of},
     sync_times::SyncTimes,
+    writer::Writer,
 };
 use super::{DirectWrite, Edit, FileName, Store, Volume, Work, space::no_room_for_batch, volume::copy_of};
 
@@ -94,8 +96,9 @@ impl Commit {
 
 pub(super) struct Journal {
     store: Arc<Store>,
-    segment: u64,
-    length: u64,
+    writer: Writer,
+    /// The draft that the last flush makes of its segment's file.
+    next_spare: Option<FileName>,
     /// The files that the current segment has edits of. While the disk overflows, also those of the overflow, and of
     /// the segments that the mount could not replay.
     touched: BTreeSet<FileName>,
@@ -118,8 +121,8 @@ impl Journal {
         let (last_bypassed, last_flush, awaiting_flush) = Default::default();
         Self {
             store,
-            segment: 0,
-            length: 0,
+            writer: Writer::default(),
+            next_spare: None,
             touched,
             last_bypassed,
             last_flush,
@@ -141,7 +144,7 @@ impl Journal {
             let first = tokio::select! {
                 biased;
                 () = self.flushed(), if !self.awaiting_flush.is_empty() => {
-                    self.rotate().await;
+                    self.rotate(false).await;
                     continue;
                 }
                 first = tokio::time::timeout(IDLE_FLUSH_INTERVAL, requests.recv()) => first,
@@ -153,7 +156,7 @@ impl Journal {
                 } else {
                     store.stalled_if_overdue(store.measure_space()).await;
                 }
-                self.rotate_unless_flushing().await;
+                self.rotate_unless_flushing(false).await;
                 continue;
             };
             let Some(first) = first else { return };
@@ -166,10 +169,10 @@ impl Journal {
                 }
             }
             let (usual, longest) = self.segment_bytes();
-            if self.length >= longest {
-                store.stalled_if_overdue(self.rotate()).await;
-            } else if self.length >= usual {
-                self.rotate_unless_flushing().await;
+            if self.writer.length >= longest {
+                store.stalled_if_overdue(self.rotate(true)).await;
+            } else if self.writer.length >= usual {
+                self.rotate_unless_flushing(true).await;
             }
         }
     }
@@ -244,9 +247,9 @@ impl Journal {
 
     /// Rotates only if that needs no waiting. A flush syncs a file or two of every slot, which is slow, so commits wait
     /// for a flush only when the segment is full.
-    async fn rotate_unless_flushing(&mut self) {
+    async fn rotate_unless_flushing(&mut self, is_full: bool) {
         if self.flushed().now_or_never().is_some() {
-            self.rotate().await;
+            self.rotate(is_full).await;
         }
     }
 
@@ -275,11 +278,11 @@ impl Journal {
             };
         }
         let bypassed = direct_writes.iter().map(|direct_write| direct_write.name).collect();
-        let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
+        let (writer, may_pad, began) = (self.writer, self.sync_times.is_worth_padding(), Instant::now());
         let limits = self.store.limits;
         let has_tails = self.store.is_hard_disk() || self.bytes_for_files() > limits.segment_bytes;
         let write = move |volume: &Volume| {
-            let group = encode_group(&edits, &direct_writes, &limits);
+            let group = encode_group(&edits, &direct_writes, salt_of(writer.name()), &limits);
             let bytes = 2 * group.len() + direct_writes.iter().map(|it| it.bytes.len()).sum::<usize>();
             volume.make_room(bytes as u64);
             volume.measure_space();
@@ -289,8 +292,8 @@ impl Journal {
             // An append would give a container that another program has truncated its length back, with zeros (R10).
             let names = edits.iter().map(Edit::name).chain(direct_writes.iter().map(|it| it.name));
             volume.stop_if_cut(names.filter(|name| name.is_container()));
-            volume.write(segment, offset, &group)?;
-            volume.sync(segment)?;
+            let has_grown = writer.grows_with(volume, group.len());
+            let writer = writer.append(volume, group, may_pad, &limits)?;
             edits.iter().try_for_each(|edit| match edit {
                 Edit::Write { name, offset, bytes } if has_tails => {
                     volume.write_behind(*name, *offset, bytes, limits.piece_bytes)
@@ -304,11 +307,11 @@ impl Journal {
                 volume.release(name, offset..offset + bytes.len() as u64);
             }
             volume.measure_space();
-            Ok(Some(group.len() as u64))
+            Ok(Some((writer, has_grown)))
         };
-        let Some(length) = self.store.run_timed(write).await? else { return Ok(None) };
-        (self.length, self.last_bypassed) = (self.length + length, bypassed);
-        self.sync_times.note(began.elapsed() / syncs);
+        let Some((writer, has_grown)) = self.store.run_timed(write).await? else { return Ok(None) };
+        (self.writer, self.last_bypassed) = (writer, bypassed);
+        self.sync_times.note(began.elapsed() / syncs, has_grown);
         self.store.turns.is_hard_disk.store(self.sync_times.is_hard_disk(), Relaxed);
         self.store.note_sync(began);
         self.last_commit = Instant::now();
@@ -350,7 +353,9 @@ impl Journal {
     async fn end_overflow_if_there_is_space(&mut self) {
         self.flushed().await;
         let (touched, limits, draft) = (self.touched.clone(), self.store.limits, self.store.draft());
+        let spares = self.take_spares();
         let end = move |volume: &Volume| {
+            spares.into_iter().try_for_each(|spare| volume.remove(spare))?;
             if !volume.has_room_to_end_overflow(draft) {
                 return Ok(false);
             }
@@ -362,32 +367,48 @@ impl Journal {
         if self.store.run(end).await == Ok(true) {
             gridvault_protocol::mark("an overflow that ends");
             (self.touched, self.last_bypassed, self.overflow) = Default::default();
-            (self.segment, self.length) = (self.segment + 1, 0);
+            self.writer = self.writer.next(None, || 0);
         }
     }
 
-    /// Begins a new segment, and starts to flush the current segment in the background.
-    async fn rotate(&mut self) {
+    /// Begins a new segment, and starts to flush the current segment in the background. Only a journal that
+    /// `is_full` keeps spares. Any other gives up their space, and the old data in them.
+    async fn rotate(&mut self, is_full: bool) {
+        let has_files = self.writer.length > 0 || self.writer.spare.is_some() || self.next_spare.is_some();
         // The flush has to write the tails.
-        if self.length > 0 && !self.store.volume.overflows_with(0) {
-            // At most two segments exist, and they are deleted in order. A failure is remembered by the volume.
+        if has_files && !self.store.volume.overflows_with(0) {
+            // At most two segments exist, and they are given up in order. A failure is remembered by the volume.
             self.flushed().await;
-            let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
-            let touched = self.touched.clone();
+            let (store, segment, mut touched) = (self.store.clone(), self.writer.name(), self.touched.clone());
+            let keeps_spares = is_full
+                && self.writer.length > 0
+                && self.awaiting_flush.is_empty()
+                && store.volume.length(segment) < Some(self.segment_bytes().1);
+            let unwanted = if keeps_spares { Vec::new() } else { self.take_spares() };
+            let spare = keeps_spares.then(|| store.draft());
             let flush = async move {
-                let mut unsynced = touched;
                 if store.is_hard_disk() {
-                    store.sync_in_turns(&std::mem::take(&mut unsynced)).await?;
+                    store.sync_in_turns(&std::mem::take(&mut touched)).await?;
                 }
-                let flush = move |volume: &Volume| flush(volume, &unsynced, &[segment]).map(|()| volume.preallocate());
+                let flush = move |volume: &Volume| {
+                    flush(volume, &touched)?;
+                    give_up(volume, segment, spare)?;
+                    unwanted.into_iter().try_for_each(|spare| volume.remove(spare)).map(|()| volume.preallocate())
+                };
                 store.in_turn(Work::Flush, store.run(flush)).await
             };
             let flush = self.store.host.detach(flush).boxed().shared();
             self.last_flush = Some((flush, std::mem::take(&mut self.touched)));
-            (self.segment, self.length) = (self.segment + 1, 0);
+            let ready = std::mem::replace(&mut self.next_spare, spare);
+            self.writer = self.writer.next(ready, || self.store.host.random());
         }
         for reply in self.awaiting_flush.drain(..) {
             drop(reply.send(self.last_flush.as_ref().map(|(flush, _)| flush.clone())));
         }
+    }
+
+    /// The last flush must be over.
+    fn take_spares(&mut self) -> Vec<FileName> {
+        self.writer.spare.take().into_iter().chain(self.next_spare.take()).collect()
     }
 }

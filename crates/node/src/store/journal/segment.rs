@@ -22,7 +22,7 @@ use crate::store::{DirectWrite, Edit, FileName, Salvaged, Volume};
 
 /// The most bytes that a frame takes besides the file data in it.
 pub(super) const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
-/// A flush syncs so many files at once. More would keep commits waiting for longer on a hard disk.
+/// A flush syncs so many files at once, except on a hard disk that is in use.
 const FILES_FLUSHED_TOGETHER: usize = 32;
 
 /// One frame of the journal.
@@ -32,30 +32,38 @@ pub(super) enum Entry {
     Bypassed(Bypassed),
     /// Ends a group: all the commits that shared a sync. A group without its end is ignored.
     End,
+    /// Follows the last group if the file goes on, with zeros or with what an earlier segment has left there.
+    Stop,
+}
+
+/// The upper half of a segment's number is the salt of its frames.
+pub(super) const SALT_SHIFT: u32 = 32;
+
+pub(super) fn salt_of(segment: FileName) -> u64 {
+    if let FileName::Journal(number) | FileName::UnreadSegment(number) = segment { number >> SALT_SHIFT } else { 0 }
 }
 
 /// Encodes one group of commits. A long write is cut into several frames, so that a replay can read back whatever was
 /// committed (R19).
-pub fn encode_group(edits: &[Edit], direct_writes: &[DirectWrite], limits: &Limits) -> Vec<u8> {
+pub fn encode_group(edits: &[Edit], direct_writes: &[DirectWrite], salt: u64, limits: &Limits) -> Vec<u8> {
     let bytes = edits.iter().map(Edit::weight).sum::<usize>();
-    let frames = edits.len() + bytes / limits.piece_bytes + direct_writes.len() + 1;
+    let frames = edits.len() + bytes / limits.piece_bytes + direct_writes.len() + 2;
     let mut group = Vec::with_capacity(bytes + frames * FRAME_OVERHEAD_BYTES);
+    let mut append = |entry| frame::append_salted(&mut group, &entry, salt);
     for edit in edits {
         match edit {
             Edit::Write { name, offset, bytes } if bytes.len() > limits.piece_bytes => {
                 gridvault_protocol::mark("a write that spans frames of the journal");
                 for (piece, offset) in bytes.chunks(limits.piece_bytes).zip((*offset..).step_by(limits.piece_bytes)) {
                     let piece = Edit::Write { name: *name, offset, bytes: bytes.slice_ref(piece) };
-                    frame::append(&mut group, &Entry::Edit(piece));
+                    append(Entry::Edit(piece));
                 }
             }
-            edit => frame::append(&mut group, &Entry::Edit(edit.clone())),
+            edit => append(Entry::Edit(edit.clone())),
         }
     }
-    direct_writes
-        .iter()
-        .for_each(|direct_write| frame::append(&mut group, &Entry::Bypassed(Bypassed::of(direct_write))));
-    frame::append(&mut group, &Entry::End);
+    direct_writes.iter().for_each(|direct_write| append(Entry::Bypassed(Bypassed::of(direct_write))));
+    append(Entry::End);
     group
 }
 
@@ -67,6 +75,7 @@ pub(super) fn read_frames(
 ) -> frame::Reader<impl FnMut(u64, usize) -> io::Result<Vec<u8>>> {
     let read = move |offset, length| volume.salvage(segment, offset, length).map(|salvaged| salvaged.bytes);
     frame::Reader::new(read, 0..length, limits.piece_bytes, limits.piece_bytes + FRAME_OVERHEAD_BYTES)
+        .salted(salt_of(segment))
 }
 
 /// The journal's record of a direct write: where the bytes went, and their checksum.
@@ -109,6 +118,8 @@ impl Bypassed {
 struct Committed {
     /// Each segment, with the offset at which its last complete group ends.
     ends: Vec<(FileName, u64)>,
+    /// Those of them that go on with something else than an [`Entry::Stop`].
+    loose_ends: Vec<(FileName, u64)>,
     /// For each file that has one, the segment and the offset of its last [`Edit::Synced`].
     synced: BTreeMap<FileName, (FileName, u64)>,
     /// The direct writes of the very last group. Those of earlier groups were synced before the next was written.
@@ -124,26 +135,16 @@ impl Committed {
         Ok(committed)
     }
 
-    /// Whether a segment has more than its complete groups.
-    fn has_loose_end(&self, volume: &Volume) -> bool {
-        self.ends.iter().any(|&(segment, end)| volume.length(segment) != Some(end))
-    }
-
     /// The segments that go on in bad sectors.
     fn cut_short(&self, volume: &Volume) -> Vec<FileName> {
-        let is_cut_short =
-            |&&(segment, end): &_| volume.length(segment) != Some(end) && volume.has_bad_sectors(segment);
-        self.ends.iter().filter(is_cut_short).map(|(segment, _)| *segment).collect()
+        self.loose_ends.iter().map(|(segment, _)| *segment).filter(|segment| volume.has_bad_sectors(*segment)).collect()
     }
 
     /// Those, and the segments that go on behind bit rot, or behind the zeros of a copy that an operator has made.
     fn unread(&self, volume: &Volume, limits: &Limits) -> Vec<FileName> {
         let mut unread = self.cut_short(volume);
-        for &(segment, end) in &self.ends {
-            if volume.length(segment) != Some(end)
-                && !unread.contains(&segment)
-                && has_more_after(volume, segment, end, limits)
-            {
+        for &(segment, end) in &self.loose_ends {
+            if !unread.contains(&segment) && has_more_after(volume, segment, end, limits) {
                 unread.push(segment);
             }
         }
@@ -154,23 +155,25 @@ impl Committed {
     fn retire(&self, volume: &Volume, touched: &BTreeSet<FileName>, limits: &Limits) -> io::Result<()> {
         invariant!("R4", volume.overlay().is_empty(), "a journal would be emptied while its edits are only in memory");
         let unread = self.unread(volume, limits);
-        flush(volume, touched, &[])?;
+        flush(volume, touched)?;
         self.ends.iter().try_for_each(|&(segment, _)| match unread.contains(&segment) {
             true => unread::keep(volume, segment),
-            false => delete(volume, segment),
+            false => give_up(volume, segment, None),
         })
     }
 
     fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
         let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
         let (mut end, mut synced, mut bypassed) = (0, Vec::new(), Vec::new());
+        let mut has_stopped = false;
         // A bad frame is taken for the torn end of the segment. If it is really bit rot or a bad sector, the effect is
         // that of a disk that was rolled back, which R8 allows for. A mount first asks `has_unread_part`.
-        while let Some(entry) = frames.take()? {
+        while !has_stopped && let Some(entry) = frames.take()? {
             match entry {
                 Entry::Edit(Edit::Synced { name }) => synced.push((name, (segment, frames.offset()))),
                 Entry::Edit(_) => {}
                 Entry::Bypassed(direct_write) => bypassed.push(direct_write),
+                Entry::Stop => has_stopped = true,
                 Entry::End => {
                     self.synced.extend(synced.drain(..));
                     self.last_group = Some((segment, end..frames.offset()));
@@ -179,6 +182,7 @@ impl Committed {
             }
         }
         self.ends.push((segment, end));
+        self.loose_ends.extend((!has_stopped && volume.length(segment) != Some(end)).then_some((segment, end)));
         Ok(())
     }
 
@@ -278,14 +282,14 @@ pub fn secure(volume: &Volume, limits: &Limits) -> io::Result<()> {
         }
     }
     let mut unsynced = BTreeSet::from_iter(segments_of(volume));
-    if committed.has_loose_end(volume) {
+    if !committed.loose_ends.is_empty() {
         unsynced.extend(volume.names());
     }
     for direct_write in &committed.last_bypassed {
         direct_write.cut_off_if_torn(volume)?;
         unsynced.insert(direct_write.name);
     }
-    flush(volume, &unsynced, &[])?;
+    flush(volume, &unsynced)?;
     overflow::secure(volume)
 }
 
@@ -327,7 +331,7 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     }
     // Edits that lay past a corrupt frame may have been applied, and be only in the page cache, where they would pass
     // for durable. So every file is synced.
-    if committed.has_loose_end(volume) {
+    if !committed.loose_ends.is_empty() {
         touched.extend(volume.names());
     }
     let last_bypassed = &committed.last_bypassed;
@@ -340,17 +344,18 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     overflow::clear(volume)
 }
 
-/// Syncs the files that some segments have touched, and then deletes those segments.
-pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
+/// Syncs the files that some segments have touched.
+pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>) -> io::Result<()> {
     let touched = Vec::from_iter(touched.iter().copied());
-    touched.chunks(FILES_FLUSHED_TOGETHER).try_for_each(|names| volume.sync_together(names))?;
-    segments.iter().try_for_each(|segment| delete(volume, *segment))
+    touched.chunks(FILES_FLUSHED_TOGETHER).try_for_each(|names| volume.sync_together(names))
 }
 
+/// Deletes a segment that has been flushed, or makes a `spare` of its file.
+///
 /// Segments go oldest first. A replay of an old one alone would undo the commits of a later one.
-fn delete(volume: &Volume, segment: FileName) -> io::Result<()> {
+pub(super) fn give_up(volume: &Volume, segment: FileName, spare: Option<FileName>) -> io::Result<()> {
     let oldest = volume.first_names(1, |name, _| name >= FileName::Journal(0)).pop();
     let is_in_order = oldest.is_none_or(|oldest| oldest >= segment) || volume.failure().is_some();
     invariant!("R4", is_in_order, "{segment} would be deleted before {oldest:?}");
-    volume.remove(segment)
+    spare.map_or_else(|| volume.remove(segment), |spare| volume.rename(segment, spare))
 }

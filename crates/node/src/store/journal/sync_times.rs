@@ -11,7 +11,8 @@ const QUICK_SYNC: Duration = Duration::from_millis(3);
 const BYTES_PER_MS: u128 = 32 << 10;
 
 pub struct SyncTimes {
-    /// The quickest sync so far. A busy SSD is slow too, so only the best time tells what kind of disk this is.
+    /// The quickest sync so far that has grown a file. A busy SSD is slow too, so only the best time tells what kind of disk
+    /// this is. A hard disk too can overwrite quickly, if the sector happens to be coming round.
     quickest: Duration,
     /// A moving average of recent syncs. A cloud volume with an IOPS limit is quick only until its credit is spent.
     recent_average: Duration,
@@ -22,13 +23,21 @@ impl SyncTimes {
         Self { quickest: Duration::MAX, recent_average: Duration::ZERO }
     }
 
-    pub fn note(&mut self, sync: Duration) {
-        self.quickest = self.quickest.min(sync);
+    pub fn note(&mut self, sync: Duration, has_grown: bool) {
+        if has_grown {
+            self.quickest = self.quickest.min(sync);
+        }
         self.recent_average = (self.recent_average * 7 + sync) / 8;
     }
 
     pub fn is_hard_disk(&self) -> bool {
         self.quickest > QUICK_SYNC
+    }
+
+    /// Whether it pays to write more, so that syncs need no commit of the file system. It does not on a disk whose time
+    /// goes into bytes, and not into seeks.
+    pub fn is_worth_padding(&self) -> bool {
+        self.is_hard_disk() && (QUICK_SYNC..self.quickest.saturating_mul(3)).contains(&self.recent_average)
     }
 
     pub fn is_worth_a_sync(&self, bytes: usize) -> bool {
@@ -42,12 +51,20 @@ mod tests {
 
     fn bypasses_after(syncs_ms: &[u64]) -> bool {
         let mut times = SyncTimes::new();
-        syncs_ms.iter().cycle().take(50).for_each(|ms| times.note(Duration::from_millis(*ms)));
+        syncs_ms.iter().cycle().take(50).for_each(|ms| times.note(Duration::from_millis(*ms), true));
         times.is_worth_a_sync(256 << 10)
     }
 
     #[test]
     fn an_ssd_is_bypassed_and_neither_a_hard_disk_nor_a_rationed_volume_is() {
         assert_eq!([&[1, 6][..], &[8], &[1, 1, 90]].map(bypasses_after), [true, false, false]);
+    }
+
+    #[test]
+    fn a_lucky_overwrite_makes_no_ssd_of_a_hard_disk() {
+        let mut times = SyncTimes::new();
+        times.note(Duration::from_millis(16), true);
+        times.note(Duration::from_millis(1), false);
+        assert!(times.is_hard_disk());
     }
 }

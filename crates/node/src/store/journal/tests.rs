@@ -31,6 +31,7 @@ fn recover(found: &str) -> (String, String) {
         frames.extend(encode_group(
             &[],
             &[DirectWrite { name: CONTAINER, offset, bytes: bytes.into() }],
+            0,
             &Limits::default(),
         ));
     }
@@ -173,8 +174,8 @@ fn volume_in(folder: &tempfile::TempDir) -> Volume {
 #[test]
 fn a_commit_of_many_frames_is_replayed_whole_or_not_at_all() {
     let (limits, text) = (Limits { piece_bytes: 100, ..Limits::default() }, "0123456789abc".repeat(30));
-    let first = encode_group(&Edit::replace(CONTAINER, "old"), &[], &limits);
-    let both = [&first[..], &encode_group(&Edit::replace(CONTAINER, text.clone()), &[], &limits)].concat();
+    let first = encode_group(&Edit::replace(CONTAINER, "old"), &[], 0, &limits);
+    let both = [&first[..], &encode_group(&Edit::replace(CONTAINER, text.clone()), &[], 0, &limits)].concat();
     for length in (first.len()..=both.len()).rev().step_by(17) {
         let folder = tempfile::tempdir().unwrap();
         let volume = volume_in(&folder);
@@ -263,7 +264,7 @@ fn tails_are_recalled_from_the_journal_but_for_what_was_cut_off() {
     for found in ["a", "abc", "abcd", "abcdef"] {
         let folder = tempfile::tempdir().unwrap();
         let volume = volume_in(&folder);
-        volume.write(FileName::Journal(0), 0, &encode_group(&edits, &[], &Limits::default())).unwrap();
+        volume.write(FileName::Journal(0), 0, &encode_group(&edits, &[], 0, &Limits::default())).unwrap();
         volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
         recall(&volume, &Limits::default()).unwrap();
         assert_eq!(volume.read_all(CONTAINER).unwrap(), b"abcdef");
@@ -366,7 +367,7 @@ async fn a_disk_stays_stalled_when_those_who_wait_for_its_commit_give_up() {
 #[test]
 fn a_frame_that_a_backup_has_planted_changes_no_file_and_hides_no_fragment() {
     let write = |name, offset, bytes: &[u8]| Edit::Write { name, offset, bytes: bytes.to_vec().into() };
-    let group = |edits: &[Edit]| encode_group(edits, &[], &Limits::default());
+    let group = |edits: &[Edit]| encode_group(edits, &[], 0, &Limits::default());
     let (log, term) = (FileName::Chain(Prefix::ALL, ChainFile::Log), Term(9));
     let future = FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term, number: 0 }, 0));
     let lies = [(CONTAINER, 0), (CONTAINER, 500), (CONTAINER, 1 << 27), (log, 0), (future, 0)];

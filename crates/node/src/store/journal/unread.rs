@@ -13,7 +13,7 @@ use bytes::Bytes;
 use gridvault_protocol::{frame, limits::Limits, map::Term, prefix::Prefix};
 use gridvault_wire::Fault;
 
-use super::segment::{Entry, FRAME_OVERHEAD_BYTES, flush, read_frames, unread_in_journal};
+use super::segment::{Entry, FRAME_OVERHEAD_BYTES, SALT_SHIFT, flush, read_frames, salt_of, unread_in_journal};
 use crate::store::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
 /// So many places of each damaged stretch are tried, and at most [`MAX_OBSTACLES`] are watched.
@@ -29,9 +29,9 @@ fn segments_of(volume: &Volume) -> Vec<FileName> {
 }
 
 pub(super) fn keep(volume: &Volume, segment: FileName) -> io::Result<()> {
-    let serial = match segments_of(volume).last() {
+    let serial = match segments_of(volume).into_iter().rfind(|kept| salt_of(*kept) == salt_of(segment)) {
         Some(FileName::UnreadSegment(last)) => last.saturating_add(1),
-        _ => 0,
+        _ => salt_of(segment) << SALT_SHIFT,
     };
     let name = FileName::UnreadSegment(serial);
     tracing::warn!(disk = volume.label, file = %name, "a part of the journal is kept until the grid is healthy");
@@ -48,7 +48,7 @@ pub fn take_back(volume: &Volume, limits: &Limits) -> io::Result<Obstacles> {
         edit.apply(volume)
     };
     let obstacles = Salvage { volume, apply, obstacles: Vec::new() }.run(segments_of(volume), limits)?;
-    flush(volume, &touched, &[]).map(|()| obstacles)
+    flush(volume, &touched).map(|()| obstacles)
 }
 
 /// Shows the files as a mount would leave them once it has gone on without its bad sectors, and writes nothing.
@@ -191,7 +191,8 @@ pub(super) fn lacks(volume: &Volume, file: FileName, offset: u64, bytes: &[u8]) 
 /// In a segment, one more frame is enough: a sector further on may stay bad for good.
 fn can_get_further(volume: &Volume, file: FileName, rest: Range<u64>, piece_bytes: usize) -> bool {
     let read = |offset, length| volume.read(file, offset, length);
-    let mut frames = frame::Reader::new(read, rest.clone(), 0, piece_bytes + FRAME_OVERHEAD_BYTES);
+    let mut frames =
+        frame::Reader::new(read, rest.clone(), 0, piece_bytes + FRAME_OVERHEAD_BYTES).salted(salt_of(file));
     (matches!(file, FileName::UnreadSegment(_)) && matches!(frames.take::<Entry>(), Ok(Some(_))))
         || rest.clone().step_by(piece_bytes).all(|at| read(at, piece_bytes.min((rest.end - at) as usize)).is_ok())
 }
