@@ -138,6 +138,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 128 [Fewer probes, and segments of an even size](128-fewer-probes-and-even-segments.md)
 - 102 [Admission control by measured delay](102-admission-by-measured-delay.md) *(partly overturned by 135 and 136)*
 - 135 [Flushing hundreds of files](135-flushing-hundreds-of-files.md)
+- 3800 [Commits go first on a hard disk](3800-commits-go-first-on-a-hard-disk.md)
+- 3801 [The journal overwrites its old segments](3801-the-journal-overwrites-its-old-segments.md)
 - 136 [Fair shares for a lone client, and slow sources](136-fair-shares-for-a-lone-client.md)
 - 137 [What lookups wait behind](137-what-lookups-wait-behind.md)
 - 103 [Removing the beat](103-removing-the-beat.md)
