@@ -6,7 +6,7 @@ can do at all. From a rebuild on, some arm was fully busy for half a minute ([35
 ## The rule
 
 Each disk keeps two decaying averages: the share of the time in which a client waited for it, and the share in which background work ran. Work may have what
-clients leave idle, which is nothing once they take a fifth, and at least a share that goes by its urgency. Above that it rests until the average has decayed, for 8 s at most.
+clients leave idle, which is nothing once they take a fifth, and at least a share that goes by its urgency. Above that it rests until the average has decayed, but never longer than its share takes to add up to 0.2 s.
 
 | Option | Verdict |
 |---|---|
@@ -16,6 +16,10 @@ clients leave idle, which is nothing once they take a fifth, and at least a shar
 | Each worker rests by its own step's time | A dozen workers read each disk, and the sum has no bound. |
 | A debt for each urgency | More state. With one average, urgent work pushes the rest back by itself. |
 | Delete the bucket of bytes | Kept. `budget` is released, and on SSDs only that bucket protects the link and the cores. |
+
+**A wrong guess:** a 64th for all moves and compaction, a twelfth for repair, and rests of up to 8 s. The outside check's clients never pause. Beside them a drain
+that had taken 25 s, and a `gc` that had taken 58, did not end in 300 s. So what an operator waits for now gets a fifth, as repair does, and the rest a sixteenth.
+To raise a task's urgency after a minute of waiting was rejected: it would defer work past a benchmark's night, and past no real one.
 
 ## Cheaper in seeks
 

@@ -10,8 +10,8 @@ use crate::survey::NEARLY_FULL_PERCENT;
 
 /// What a disk did this long ago counts `1 / e` as much as what it does now.
 const MEMORY: Duration = Duration::from_secs(5);
-/// So no work starves, however much other work there is.
-const LONGEST_REST: Duration = Duration::from_secs(8);
+/// No rest is longer than the least share takes to add up to this. So no work starves, however much other work there is.
+const LONGEST_DEBT: Duration = Duration::from_millis(200);
 /// Clients that keep a disk busy for this share of the time leave it none idle, since a batch waits for the worst of 12.
 const BUSY: f64 = 0.2;
 
@@ -59,16 +59,17 @@ impl Load {
     /// How long work that has used the disk, or is about to, must wait before its next piece.
     pub fn rest(self, urgency: Urgency) -> Duration {
         let least_share: f64 = match urgency {
-            Urgency::Deferrable => 1.0 / 64.0,
+            Urgency::Deferrable => 1.0 / 16.0,
             // A scrub of a disk that is never idle then takes about a month.
-            Urgency::Low | Urgency::Normal => 1.0 / 12.0,
-            Urgency::High => 1.0 / 4.0,
+            Urgency::Low => 1.0 / 12.0,
+            Urgency::Normal => 1.0 / 5.0,
+            Urgency::High => 1.0 / 3.0,
             Urgency::Critical => 1.0 / 2.0,
             Urgency::Awaited => 1.0,
         };
         let [clients, background] = [self.clients, self.background].map(|it| f64::from(it) / f64::from(u16::MAX));
         let excess = background / least_share.max(1.0 - clients / BUSY);
-        MEMORY.mul_f64(excess.max(1.0).ln()).min(LONGEST_REST)
+        MEMORY.mul_f64(excess.max(1.0).ln()).min(LONGEST_DEBT.div_f64(least_share))
     }
 }
 
@@ -114,7 +115,7 @@ mod tests {
         assert_eq!(shares(0, [Deferrable]), [100]);
         assert!(shares(2, [Deferrable])[0] > 80);
         let busy = [Deferrable, Normal, High, Critical, Awaited].map(|it| shares(30, [it])[0]);
-        let bounds = [1..=3, 8..=11, 24..=28, 49..=54, 70..=70];
+        let bounds = [6..=8, 19..=23, 32..=37, 49..=54, 70..=70];
         assert!(busy.iter().zip(bounds).all(|(share, bounds)| bounds.contains(share)), "{busy:?}");
     }
 
@@ -123,6 +124,6 @@ mod tests {
         let mut workers = [Urgency::Deferrable; 21];
         workers[0] = Urgency::Critical;
         let shares = shares(30, workers);
-        assert!(shares[0] >= 40 && shares.iter().all(|share| *share > 0), "{shares:?}");
+        assert!(shares[0] >= 30 && shares.iter().all(|share| *share > 0), "{shares:?}");
     }
 }

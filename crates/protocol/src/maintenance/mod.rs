@@ -41,7 +41,7 @@ const REWRITES_AHEAD: usize = 2;
 pub enum Urgency {
     /// A scheduled scrub.
     Low,
-    /// It adds to no margin, and no disk is short of the space that it frees: a planned move, or compaction.
+    /// It adds to no margin, and nobody waits for it: a move for balance, or compaction that nobody has asked for.
     Deferrable,
     Normal,
     /// The container has only one fragment to spare, or more than three of its files are suspect.

@@ -23,7 +23,7 @@ use gridvault_protocol::{
     health::{Event, Filled, Repair},
     maintenance::{Conversion, MaintenanceTask, Urgency, fits_half_a_stripe},
     manifest::{ContainerId, Location, Record},
-    map::Position,
+    map::{Membership, Position},
     rescue::Lengths,
     state::{Damage, State},
     survey::Limit,
@@ -99,7 +99,9 @@ impl Reconciler {
     ) -> Result<Vec<u8>, Fault> {
         match task {
             MaintenanceTask::Fill { container, slots, urgency, up_to } => {
-                return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency, *up_to).await?.rotten_slots);
+                let is_drain = *urgency == Urgency::Deferrable && self.is_draining(slots);
+                let urgency = if is_drain { Urgency::Normal } else { *urgency };
+                return Ok(self.fill_in_place(state, *container, &blocks, slots, urgency, *up_to).await?.rotten_slots);
             }
             MaintenanceTask::OverdueScrub { container, slots } => {
                 return Ok(self
@@ -148,6 +150,13 @@ impl Reconciler {
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
         }
         Ok(Vec::new())
+    }
+
+    /// Whether an operator is waiting for one of these slots to leave its previous owner.
+    fn is_draining(&self, slots: &[u8]) -> bool {
+        let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return false };
+        let mut holders = slots.iter().flat_map(|slot| &supernode.slots[usize::from(*slot)].previous_owners);
+        holders.any(|it| map.nodes.get(&it.node).is_some_and(|node| node.membership == Membership::Draining))
     }
 
     /// Asks an owner for work that may take long, such as waiting for its budget. The request is repeated, so that a
@@ -271,6 +280,10 @@ impl Reconciler {
         conversion: Option<Conversion>,
     ) -> Result<(), Fault> {
         let (map, mut copies, mut recodings) = (self.map.current()?, Vec::new(), Vec::new());
+        // An operator waits for a collection, and moves wait for a split.
+        let is_awaited = map.collection.compacted < map.collection.requested
+            || blocks.iter().any(|(_, location)| state.inherits(location.container));
+        let urgency = if is_awaited || conversion.is_some() { Urgency::Normal } else { Urgency::Deferrable };
         for (address, location) in blocks.into_iter().filter(|(address, _)| state.index.damage(address).is_none()) {
             // A split moves all of a supernode's bytes, so it leaves to the owners whatever they can copy.
             let Location { container, payload, .. } = location;
@@ -286,7 +299,7 @@ impl Reconciler {
             let is_large = !fits_half_a_stripe(&Payload { parity: *parity, ..from.payload }, &self.limits);
             (*parity as u8, is_large, state.index.get(address).map(|entry| entry.shape.domain))
         });
-        let priority = Priority { urgency: Urgency::Deferrable, leaves_room: conversion == Some(Conversion::BothWays) };
+        let priority = Priority { urgency, leaves_room: conversion == Some(Conversion::BothWays) };
         self.rewrite(state, copies, recodings, priority).await
     }
 
