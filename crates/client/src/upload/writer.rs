@@ -35,7 +35,7 @@ use crate::{
 const JOB_BYTES: usize = 2 << 20;
 /// The limit on memory for compressed blocks. They, and the messages that they are copied into, are in addition to the
 /// window.
-const MAX_COMPRESSED_BYTES: usize = 28 << 20;
+const MAX_COMPRESSED_BYTES: usize = 16 << 20;
 
 /// A leaf that the grid lacks.
 pub(crate) struct NewLeaf {
@@ -144,7 +144,11 @@ impl<'a> Writer<'a> {
     async fn compress_and_write(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
         let bases = Vec::from_iter(leaves.iter_mut().map(|leaf| std::mem::take(&mut leaf.bases)));
         let uncompressed_bytes = data_bytes(&leaves) as u64;
-        let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
+        // A little less, since a bundle that just misses would take two writes.
+        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
+        // If they compress less than the last did, it is only the window that bounds the rest.
+        let expected_bytes = uncompressed_bytes.min(uncompressed_bytes * room / self.data_in_a_write().max(1));
+        let _memory = self.compressed_memory.acquire_many((expected_bytes as usize / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.payload.held_bytes()).into_iter();
         let compress =
@@ -152,10 +156,7 @@ impl<'a> Writer<'a> {
         let compressed = join_all(jobs.map(compress)).await;
         let (mut blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.0.compressed.bytes.len()).sum();
-        // A little less, since a bundle that just misses would take two writes.
-        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
         self.data_in_a_write.store(room * uncompressed_bytes / compressed_bytes.max(1) as u64, Relaxed);
-        let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
         if bases.iter().all(Vec::is_empty) {
             return self.write_blocks(blocks).await;
         }
