@@ -18,8 +18,8 @@ use crate::{
 
 /// A stalled disk holds only this many questions, and turns the rest away.
 const PLACES: usize = 256;
-/// A roll call has a disk read once this long has passed since its last sync. Until then it waits for the next. A busy hard
-/// disk needs this long for one, and a read would cost it a seek.
+/// A roll call has a hard disk read once this long has passed since its last sync. Until then it waits for the next. A busy
+/// one needs this long for one, and a read would cost it a seek.
 const SYNC_WAIT: Duration = Duration::from_millis(150);
 /// A sync does not show that a disk answers reads.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
@@ -56,7 +56,8 @@ impl DeviceCheck {
         let Ok(_place) = self.places.try_acquire() else { return false };
         let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
         let may_sync = self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
-        let hope = if may_sync { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
+        let hopes = may_sync && self.store.is_hard_disk();
+        let hope = if hopes { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
         tokio::select! {
             biased;
             works = self.syncs_and_has_its_files(), if may_sync => return works,
