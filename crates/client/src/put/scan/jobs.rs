@@ -25,6 +25,8 @@ use super::{
 use crate::{Client, Result, chunking::Chunker};
 
 /// Enough concurrent jobs to scan a cached file as fast as the put's own task can follow.
+const MAX_JOBS_OF_A_FILE: usize = 8;
+/// Any other source is read by one job at a time.
 const MAX_JOBS: usize = 4;
 
 /// Returns the leaves of the portion `first` and of the rest of `source`, in order.
@@ -37,6 +39,7 @@ pub(crate) fn leaves<'a>(
     let queue = JobQueue { idle: Some(scanner.sealer.chunker()), next: 0, waiting: BTreeMap::new() };
     let pipeline =
         Arc::new(Pipeline { host: client.host.clone(), scanner, queue: Mutex::new(queue), has_ended: false.into() });
+    let most = if matches!(source, Source::Seekable { .. }) { MAX_JOBS_OF_A_FILE } else { MAX_JOBS };
     let jobs =
         stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
             let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
@@ -51,7 +54,7 @@ pub(crate) fn leaves<'a>(
             }
             Some((finished, (pipeline, number + 1, None, source)))
         });
-    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS))
+    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, most))
 }
 
 /// The jobs of one stream, which take turns to use its chunker.
