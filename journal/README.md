@@ -166,6 +166,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 2076 [What the fixes since 0.2.0 cost](2076-what-the-fixes-since-0.2.0-cost.md)
 - 3700 [Retention's time, and what the changes since 9d180e52 cost](3700-retention-and-the-cost-of-the-changes-since-9d180e52.md)
 - 3922 [The transport's CPU](3922-the-transports-cpu.md)
+- 3923 [What bounds one stream](3923-what-bounds-one-stream.md)
 
 ## Scale
 

@@ -13,14 +13,17 @@ use gridvault_platform::Host;
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 /// For a client, in which one thread fills buffers and another frees them.
-pub fn tune_for_streaming() {
-    glibc::keep_freed_memory(64 << 20, 1);
+///
+/// The threads that read files allocate for each leaf and each file. With one arena they spent up to a fifth of their time on its
+/// lock, which is worth the 15 to 35 MiB that four take more (journal 3923).
+pub fn tune_for_streaming(reads_files: bool) {
+    glibc::keep_freed_memory(64 << 20, if reads_files { 4 } else { 1 });
 }
 
 /// Backs the heap with huge pages, for `get` and `put`. They fill some 50 MiB once, and faulting that in page by page is a
 /// sixth of the work of a short restore.
 ///
-/// Call this after [`tune_for_streaming`], which makes all threads and large buffers use that heap.
+/// Call this after [`tune_for_streaming`], which makes large buffers use that heap.
 pub fn use_huge_pages() {
     glibc::begin_with_huge_pages(64 << 20);
 }

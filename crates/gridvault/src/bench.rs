@@ -178,8 +178,8 @@ impl BenchCommand {
             Self::FirstNight(run) => run.perform(grid, Workload::FirstNight),
             Self::Night(run) => run.perform(grid, Workload::Night),
             Self::OneStream(run) => {
-                // Tune as `put` does. The other workloads do not, since many clients would contend for the one arena.
-                crate::allocator::tune_for_streaming();
+                // Tune as `put` does. The other workloads do not, since many clients would contend for its few arenas.
+                crate::allocator::tune_for_streaming(true);
                 run.perform(grid, Workload::OneStream)
             }
             Self::Small(run) => run.perform(grid, Workload::Small),

@@ -93,12 +93,13 @@ impl Command {
         match self {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
-                allocator::tune_for_streaming();
-                // A stream's heavy work runs on its own threads. More runtime threads would only wake one another.
                 use commands::Command::{Backup, Get, Job, Put, Restore};
+                let reads_files = matches!(&command, Put(put) if !put.reads_stdin()) || matches!(command, Backup(_));
+                allocator::tune_for_streaming(reads_files);
                 if matches!(command, Get(_) | Put(_)) {
                     allocator::use_huge_pages();
                 }
+                // A stream's heavy work runs on its own threads. More runtime threads would only wake one another.
                 let is_stream = matches!(command, Put(_) | Backup(_) | Get(_) | Restore(_) | Job(_));
                 block_on_with(
                     if is_stream { Builder::new_current_thread() } else { Builder::new_multi_thread() },
