@@ -25,3 +25,21 @@ the local bytes are now sealed again, which gives the same block.
 the second run found all "there" and exited 0, with other bytes on the drive. So did a device that had been written behind its cache. The
 plan now syncs, drops the cache, and distrusts what `mincore` still finds. `O_DIRECT` would see the drive too, but it leaves the stale pages
 for the next reader, and for the partial pages at the ends of each range that is written.
+
+## Measured
+
+At cef6b22b, as a share of the bytes that a full restore moves, in single runs. The trees are the two of small files that were aged
+for 30 nights: 21,915 files of which 2% change each night, and 5,440 documents of which 6% do.
+
+| The directory has | Files, read afresh | Aged | Documents, read afresh | Aged |
+|---|--:|--:|--:|--:|
+| All right | 2.0% | **54%** | 1.1% | **63%** |
+| 1% of the files wrong, all neighbours | 2.3% | 54% | 3.2% | 65% |
+| 1% wrong, scattered | 16% | 60% | 5.7% | 66% |
+
+So the aim of 3% holds for disks and for trees whose bytes lie in files of 64 KiB or more, which `rolling_back.rs` asserts, plain and
+sealed, with deltas. **It is missed for small files,** and by far once they have aged: most of their leaves then have dead bytes.
+
+Only a hash for each small file would cure that. It would bring the aged trees to the figures of the fresh ones, and no lower, since a leaf
+is the least that can be fetched. At 16 bytes a file it would add up to 0.35 MB to the first tree's night of 1.5 MB, and a cryptographic
+hash to each reading. It is not built. Until then `--read-all` or `--replace` makes a version without dead bytes.

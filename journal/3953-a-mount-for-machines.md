@@ -18,3 +18,16 @@ own range, and is cached only by the kernel. The second read in that neighbourho
 **One more user.** With `allow_other` and a check of each request, a stranger could still `stat` a known path from the kernel's cache.
 `default_permissions` would close that, and lock the mount's own user out of other users' files. So names in the top folder are never cached
 by the kernel, and every path meets the check. The mount remembers them itself for a second, or each path would ask the grid.
+
+## Measured
+
+At cef6b22b, in single runs on a busy machine, each from a new mount.
+
+| | `tar` | `cp` | `du` | `qemu-img convert` | `get` |
+|---|--:|--:|--:|--:|--:|
+| 40,000 files of 10 kB in one folder | 15.2 s | 15.3 | 5.0 | | |
+| The same in 4,000 folders | 17.5 | 24.9 | 7.9 | | |
+| A disk of 16 GiB with 512 MiB of data | 3.3 | 2.9 | | 2.8 | 2.4 |
+
+The copies of the disk take 513 MiB. `du` of 150,000 names in one folder takes 9 s, where it had listed 20,752 in 60 s. Folders still have
+hashes for numbers, so `cp` visits them out of order, which is the likely cause of its 1.4 times in the second row.
