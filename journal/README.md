@@ -332,6 +332,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3309 [`diff` listed the hard links that a file had left](3309-diff-listed-the-links-that-a-file-had-left.md)
 - 3310 [The last checks of the fixes since 0.2.0](3310-the-last-checks.md)
 - 3550 [A night on emulated hard disks](3550-a-night-on-emulated-hard-disks.md)
+- 3861 [A slow node stays out](3861-a-slow-node-stays-out.md)
+- 3862 [Where the night's stalls came from](3862-where-the-nights-stalls-came-from.md)
 - 3650 [Breaking the rules on series, proof and copies](3650-breaking-the-rules-on-series-proof-and-copies.md)
 - 3690 [Breaking the upgrade to format 12](3690-breaking-the-upgrade-to-format-12.md)
 

@@ -289,6 +289,8 @@ pub struct GridInfo {
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,
+    /// The gateways whose machines are far too slow. A client that is at one of them should move, if it can.
+    pub slow_gateways: Vec<String>,
 }
 
 impl GridInfo {

@@ -22,6 +22,11 @@ const HEAD_START: Duration = Duration::from_millis(50);
 /// The timeout for finding a live gateway. The transport detects a dead gateway far sooner, but on a saturated network
 /// a handshake with a live gateway takes seconds.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(8);
+/// A gateway may be on a starved machine if a call has waited this long, and a `hello` then takes [`LATE_HELLO`].
+pub(crate) const LATE_CALL: Duration = Duration::from_secs(1);
+const LATE_HELLO: Duration = Duration::from_millis(250);
+/// The pauses between such checks grow by [`LATE_HELLO`] each time, up to this.
+const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
@@ -61,6 +66,10 @@ struct State {
     unanswered: usize,
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
+    /// The last turn that ended because its gateway was slow. Its calls are not waited for.
+    fled: Option<Turn>,
+    /// When this turn's gateway may next be checked for slowness, and the pause before that.
+    next_check: Option<(Instant, Duration)>,
     has_learnt: bool,
     /// The salts of the domain, its own first. Empty until a `hello` has told them.
     salts: Vec<Salt>,
@@ -73,6 +82,7 @@ impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
         (self.connection, self.expired_at, self.search, self.untried) = (None, None, None, true);
+        self.next_check = None;
         self.faults.iter_mut().for_each(|(_, when)| *when = None);
     }
 }
@@ -155,7 +165,10 @@ impl Gateways {
                     sleep(HEAD_START * place as u32).await;
                 }
                 let gateway = connect(&endpoint)?;
-                gateway.hello().await.map(|_| (place, gateway))
+                if gateway.hello().await?.slow_gateways.contains(&endpoint) {
+                    sleep(HEAD_START * TRIED_AT_ONCE as u32).await;
+                }
+                Ok((place, gateway))
             })
         });
         let first = select_ok(greetings).map(|first| first.map(|(found, _)| found));
@@ -222,6 +235,52 @@ impl Gateways {
         if self.state.lock().queue.len() > 1 {
             self.failed(turn);
         }
+    }
+
+    /// Leaves the gateway in use if the grid has called it `slow`, and some other is known that is not.
+    pub fn avoid(&self, slow: &[String]) {
+        let mut state = self.state.lock();
+        let is_at_one = state.queue.front().is_some_and(|front| slow.contains(front));
+        if let Some(place) = state.queue.iter().position(|it| is_at_one && !slow.contains(it)) {
+            state.queue.rotate_left(place);
+            state.fled = Some(state.turn);
+            state.next_turn();
+        }
+    }
+
+    /// Runs beside a late call, and returns once its gateway has been left for being slow. A starved gateway keeps answering, and
+    /// may be seconds late even with the news of that, so another is asked.
+    pub async fn until_found_slow(&self, turn: Turn, gateway: &dyn Gateway) {
+        while self.state.lock().fled != Some(turn) {
+            if !self.begin_check(turn) {
+                sleep(LATE_HELLO).await;
+                continue;
+            }
+            let mut info = timeout(LATE_HELLO, gateway.hello()).await;
+            if let (Err(_), Some(other)) = (&info, self.any_other()) {
+                info = timeout(LATE_CALL, other.hello()).await;
+            }
+            info.into_iter().flatten().for_each(|info| self.avoid(&info.slow_gateways));
+        }
+    }
+
+    fn begin_check(&self, turn: Turn) -> bool {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let (due, pause) = state.next_check.unwrap_or((now, LATE_HELLO));
+        let is_due = state.turn == turn && state.queue.len() > 1 && due <= now;
+        if is_due {
+            // After a calm time the pauses begin anew.
+            let pause = if now > due + pause { LATE_HELLO } else { pause };
+            let pause = (pause + LATE_HELLO).min(LONGEST_CHECK_PAUSE);
+            state.next_check = Some((now + pause, pause));
+        }
+        is_due
+    }
+
+    fn any_other(&self) -> Option<Arc<dyn Gateway>> {
+        let state = self.state.lock();
+        let place = self.host.random() as usize % state.queue.len().saturating_sub(1).max(1);
+        (self.connect)(state.queue.get(1 + place)?).ok()
     }
 
     /// The configured endpoints, followed by the discovered ones.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::select, stream::FuturesUnordered};
 use gridvault_api::{
     self as api, AdmitOutcome, Gateway, GridInfo, LARGE_READ_BLOCKS, Placement, ReadIntent, TRANSFER_TIMEOUT,
     WriteIntent,
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Client, Error, Result,
-    gateways::{self, Faults},
+    gateways::{self, Faults, LATE_CALL},
     get::queue::{self, Moves},
     progress::Counter,
 };
@@ -267,6 +267,11 @@ impl Session {
         causes: &Causes,
     ) -> Result<api::Result<T>> {
         let activity = || (gateway.link_counts().map(|counts| counts.congested_bytes), moves.after_turn.get());
+        // Boxed only once the call is late, to keep the futures of all other calls small.
+        let found_slow = sleep(LATE_CALL).then(|()| self.client.gateways.until_found_slow(turn, gateway).boxed());
+        let fled = found_slow.map(|()| Err(api::Error::Unavailable("the gateway's machine is too slow".into())));
+        let (reply, fled) = (pin!(reply), pin!(fled));
+        let reply = select(reply, fled).map(|first| first.factor_first().0);
         let (mut reply, mut carried, mut silent_since) = (pin!(reply), activity(), Instant::now());
         let (mut moved, mut waited_before) = (moves.before_turn.get(), deadline.waited);
         loop {
@@ -370,6 +375,7 @@ impl Session {
         if self.client.options.discover {
             gateways.learn(grid_info.gateways.clone());
         }
+        gateways.avoid(&grid_info.slow_gateways);
         Ok(grid_info)
     }
 

@@ -322,7 +322,7 @@ impl Active {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
         let mut health_view = watch.health_view(&map);
-        let slowness = watch.detector.find_slowness(&map, &health_view);
+        let slowness = watch.detector.find_slowness(&map, &health_view, watch.now());
         shared.watch.lock().review_slowness(slowness, &mut health_view);
         shared.watch.lock().seek_absent_nodes(&map);
         self.terms.old_copies.look(&shared, &map, &health_view);

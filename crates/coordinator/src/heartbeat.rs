@@ -2,7 +2,7 @@
 //!
 //! Maps are sent in separate calls, so that a large map on a busy network is not mistaken for a dead node.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
@@ -10,56 +10,29 @@ use gridvault_protocol::{
     map::{Map, Membership, NodeId},
     report::NodeReport,
 };
-use gridvault_wire::{
-    Fault, ask,
-    control::{Echo, Probe},
-};
+use gridvault_wire::{Fault, ask, control::Probe};
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::shared::{Shared, TICK};
 
 /// How long an answer is still of use. The detector does not wait for this.
 const TIMEOUT: Duration = Duration::from_secs(8);
-/// More than a jumbo frame holds.
-pub const ECHO_BYTES: usize = 10 << 10;
 
 /// Sends heartbeats to one node. A late one does not hold back the next, so a node that is far behind is still heard.
 pub async fn keep_sending(shared: &Shared, node: NodeId, outdated: &Notify) {
-    let (mut pending, mut echoes, mut due) = (FuturesUnordered::new(), FuturesUnordered::new(), Instant::now());
+    let (mut pending, mut due) = (FuturesUnordered::new(), Instant::now());
     loop {
         tokio::select! {
             biased;
             Some(pause) = pending.next() => due = due.min(Instant::now() + pause),
-            Some(()) = echoes.next() => {}
             () = shared.suspected.notified() => due = Instant::now(),
             () = sleep_until(due) => {
                 pending.push(heartbeat(shared, node, outdated));
-                if echoes.is_empty() && !shared.watch.lock().detector.stuck_disks(node).is_empty() {
-                    echoes.push(test_network(shared, node));
-                }
                 due = Instant::now() + HEARTBEAT_AT_LEAST_EVERY;
             }
-        }
-    }
-}
-
-/// Prolongs the probation of a node's stuck disks, unless the node echoes a large message.
-async fn test_network(shared: &Shared, node: NodeId) {
-    let (map, echo) = (shared.map(), Echo(vec![0; ECHO_BYTES].into()));
-    let Some(endpoint) = map.endpoint(node) else { return };
-    let mut answer = pin!(ask(shared.network(), endpoint, &echo, TIMEOUT));
-    loop {
-        let outcome = timeout(HEARTBEAT_AT_LEAST_EVERY, &mut answer).await;
-        if !matches!(outcome, Ok(Ok(_))) {
-            let mut watch = shared.watch.lock();
-            let now = watch.now();
-            watch.detector.stuck_disks(node).into_iter().for_each(|it| watch.detector.put_on_probation(it, now));
-        }
-        if outcome.is_ok() {
-            return;
         }
     }
 }
@@ -76,7 +49,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
         let coordinator =
             (governs && watch.reports.contains_key(&node)).then(|| shared.coordinator.config.name.clone());
         let (sent, detector) = (watch.now(), &mut watch.detector);
-        let slow_disks = detector.slow_disks(node);
+        let slow_disks = detector.slow_disks(node, sent).collect();
         let (latency, mut suspects) = (detector.latency(), detector.send_heartbeat(node, sent));
         suspects.extend(detector.test_calls(node, sent));
         (sent, Probe { coordinator, map: None, latency, suspects, slow_disks, bulletin, roll })

@@ -7,8 +7,10 @@ use futures::future::join_all;
 use gridvault_protocol::{QUORUM, SLOTS, map::NodeId};
 use gridvault_wire::{ask, control::Echo};
 
-use crate::{heartbeat::ECHO_BYTES, shared::Shared};
+use crate::shared::Shared;
 
+/// More than a jumbo frame holds.
+const ECHO_BYTES: usize = 10 << 10;
 const TEST_EVERY: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const MOST_ASKED: usize = 32;

@@ -152,7 +152,7 @@ impl Watch {
         let before = std::mem::take(&mut health_view.slow);
         self.detector.review_slowness(slowness, self.now());
         self.detector.annotate(health_view, self.now());
-        for holder in health_view.slow.difference(&before) {
+        for holder in health_view.slow.difference(&before).filter(|it| !health_view.sidelined.contains_key(it)) {
             let Some(report) = self.reports.get(&holder.node) else { continue };
             let timing = health_view.disk(*holder).map(|disk| disk.timing);
             tracing::warn!(node = report.info.name, ?timing, "a disk or its node is slow");

@@ -228,6 +228,7 @@ impl Wire for GridInfo {
             abandoned: self.abandoned.encode(),
             epoch: self.epoch.0,
             gateways: self.gateways,
+            slow_gateways: self.slow_gateways,
         }
     }
 
@@ -249,6 +250,7 @@ impl Wire for GridInfo {
             abandoned: Wire::decode(reply.abandoned)?,
             epoch: Epoch(reply.epoch),
             gateways: reply.gateways,
+            slow_gateways: reply.slow_gateways,
         })
     }
 }

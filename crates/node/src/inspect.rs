@@ -96,6 +96,12 @@ impl Inspector {
         Map::from_saved(&self.volume.read_all(FileName::Map).ok()?).ok()
     }
 
+    /// Whether the disk has a log, a checkpoint or a promise of the chain.
+    pub fn has_more_than_containers(&self, chain: Prefix) -> bool {
+        let is_more = |file| matches!(file, ChainFile::Promise | ChainFile::Log | ChainFile::Run(_));
+        self.volume.files_of(chain).into_iter().any(|(file, _)| is_more(file))
+    }
+
     /// The chains that the disk has any file of.
     pub fn chains(&self) -> Vec<Prefix> {
         self.volume.chains()

@@ -220,6 +220,11 @@ impl Rpc {
         self.links.lock().get(&node).is_some_and(is_given_up) && last_arrival().is_none_or(|ago| ago >= GIVE_UP)
     }
 
+    /// Whether to read from other nodes, even if that takes decoding.
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.shunned.contains(node) || self.map.current().is_ok_and(|map| map.starved_nodes().any(|it| it == node))
+    }
+
     pub fn has_answered_within(&self, node: NodeId, time: Duration) -> bool {
         self.with_link(node, |link| link.has_answered_within(time, self.started.elapsed()))
     }

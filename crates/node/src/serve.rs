@@ -190,12 +190,17 @@ impl Node {
         if let Some(name) = coordinator {
             self.coordinators.note_heartbeat(name, latency, bulletin, roll);
             self.rpc.set_suspects(&suspects);
-            self.peers().iter().for_each(|peer| peer.store.note_verdict(slow_disks.contains(&peer.store.id)));
+            let map = self.map.current().ok();
+            for peer in self.peers() {
+                let mut sidelined = map.iter().flat_map(|map| map.sidelined.values());
+                let is_out = sidelined.any(|it| it.mount == peer.store.mount && it.back_through.is_none());
+                peer.store.note_verdict(is_out || slow_disks.contains(&peer.store.id));
+                if is_out {
+                    peer.store.forget_commit_times();
+                }
+            }
         }
         self.begin_test_reads();
-        for peer in self.peers().into_iter().filter(|peer| slow_disks.contains(&peer.store.id)) {
-            self.host.spawn(async move { peer.store.time_test_write().await });
-        }
         self.report()
     }
 

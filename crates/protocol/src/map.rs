@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     SLOTS, abandonment::Abandonments, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads,
-    invariant, lineage::Lineage, prefix::Prefix, stored::map::StoredSlot,
+    invariant, lineage::Lineage, placement::Sideline, prefix::Prefix, stored::map::StoredSlot,
 };
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
@@ -134,6 +134,8 @@ pub struct Map {
     pub erasure: Epoch,
     /// For each [`Slot::absent_owner`], since when it has had a stand-in, by the guarded time.
     pub absent_since_ms: BTreeMap<DiskId, u64>,
+    /// The disks that are kept out of the write path.
+    pub sidelined: BTreeMap<Holder, Sideline>,
 }
 
 /// The record of a term that was ended with under 9 answers, because an operator had given the other disks up. Those may
@@ -264,6 +266,11 @@ impl Map {
         self.supernodes.values().filter_map(|it| Some((*it.prefix.homes().start(), gateway(it)?))).collect()
     }
 
+    /// The nodes that are sidelined for being late with everything.
+    pub fn starved_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.sidelined.iter().filter(|(_, it)| it.is_starved && it.back_through.is_none()).map(|(it, _)| it.node)
+    }
+
     /// The slots of all supernodes.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
         self.supernodes.values().flat_map(|supernode| &supernode.slots)
@@ -340,6 +347,7 @@ impl Map {
             failed_reads: self.failed_reads.clone(),
             cuts: self.cuts.clone(),
             absent_since_ms: self.absent_since_ms.clone(),
+            sidelined: self.sidelined.clone(),
             abandonments: self.abandonments.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
@@ -373,6 +381,10 @@ impl Map {
     /// Finds the node that has `disk`. `None` if the disk has been given up.
     pub fn holder_of(&self, disk: DiskId) -> Option<Holder> {
         self.nodes.iter().find(|(_, member)| member.disks.contains_key(&disk)).map(|(&node, _)| Holder { node, disk })
+    }
+
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|member| member.membership == Membership::Active)
     }
 
     /// Whether an operator has given this disk up.

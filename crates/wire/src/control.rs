@@ -117,7 +117,7 @@ pub struct Probe {
     pub latency: Latency,
     /// From a coordinator: the nodes to ping, until the next heartbeat.
     pub suspects: Vec<NodeId>,
-    /// From a coordinator: the receiver's disks that have been found slow, and that it should time with a test write.
+    /// From a coordinator: the receiver's disks that have lately been found slow, for it to name in the status.
     pub slow_disks: Vec<DiskId>,
     /// From a coordinator: grid-wide facts for the status and for clients' errors, such as how long repair will wait.
     pub bulletin: Bulletin,

@@ -30,6 +30,7 @@ impl BlockApi for Canned {
             placement: Default::default(),
             loss_suspected: false,
             lacks_lists: false,
+            slow_gateways: Vec::new(),
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,

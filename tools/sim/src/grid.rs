@@ -334,6 +334,7 @@ impl Grid {
         self.registry.set_sync_time(Duration::ZERO);
         for name in self.machines() {
             self.disks(&name).iter().for_each(|disk| disk.set_fault(None));
+            self.process(&name).starve(0);
             self.revive(&name);
         }
     }

@@ -82,6 +82,8 @@ pub enum Theme {
     BadPages,
     /// One more user, who keeps changing the domains' parity. After the random run all choose 8+4, and lose four nodes.
     Parity,
+    /// Starved machines, slow disks and a slow registry.
+    Stragglers,
 }
 
 impl Theme {
@@ -153,7 +155,7 @@ impl Plan {
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
                 Theme::FullDisks | Theme::Handovers | Theme::BadPages => {}
                 Theme::Greed | Theme::ReadErrors | Theme::HungRounds => {}
-                Theme::Shortages | Theme::Thief | Theme::Parity => {}
+                Theme::Shortages | Theme::Thief | Theme::Parity | Theme::Stragglers => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
                 Theme::Registries => plan.add_careless_operator(&dice),
                 Theme::Scarcity => plan.add_scarcity(&dice),
@@ -176,6 +178,10 @@ impl Plan {
         plan.themes.extend(Dice::new(seed ^ 0x5_9a2e5).chance(0.12).then_some(Theme::Spares));
         plan.themes.extend(Dice::new(seed ^ 0xb20_4e17).chance(0.08).then_some(Theme::BrokenLinks));
         plan.themes.extend(Dice::new(seed ^ 0x8_a2d4).chance(0.1).then_some(Theme::Parity));
+        if Dice::new(seed ^ 0x57_a27e).chance(0.1) {
+            plan.faults.extend([Fault::Starvation, Fault::Starvation, Fault::SlowDisk, Fault::SlowRegistry]);
+            plan.themes.push(Theme::Stragglers);
+        }
         plan
     }
 

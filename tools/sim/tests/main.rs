@@ -29,6 +29,7 @@ mod rewrites;
 mod scatter;
 mod settings;
 mod shortages;
+mod sidelines;
 mod silence;
 mod status;
 mod stragglers;

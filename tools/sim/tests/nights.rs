@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, Placement};
-use gridvault_sim::{ProcessFault, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
 
 const NIGHT_BYTES: usize = 60_000;
 
@@ -98,10 +99,13 @@ fn a_backup_does_not_wait_for_an_earlier_version_that_is_out_of_reach() {
         let grid = grid(Placement::Grouped, 20, 0);
         let (monday, peers) = (grid.data(bytes), grid.peers());
         let root = grid.back_up("db", &monday);
+        // Repair begins once the third has failed, and would save the version.
+        grid.hold(Leg::Request, |_, _: Fill| true);
         for peer in peers[..4].chunks(1) {
             grid.strike(peer, ProcessFault::PowerOff);
             grid.wait(Duration::from_secs(4));
         }
+        grid.let_go();
         assert!(grid.read(&root).is_err());
 
         let tuesday = [monday, grid.data(NIGHT_BYTES)].concat().into();

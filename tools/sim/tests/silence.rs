@@ -1,19 +1,13 @@
 //! A node that is silent is told from one that is late, and from the one that cannot hear it.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace, QueryIntent};
 use gridvault_block::{Address, Block, Compressed, Salt};
 use gridvault_protocol::{detector::timeouts::STUCK, map::Slot};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
-    control::{Probe, SavedMap},
+    control::SavedMap,
     leader::Write,
     peer::{Append, Fill, ReadFragments},
 };
@@ -360,24 +354,22 @@ fn nodes_that_cannot_call_get_no_slots_back_that_they_could_not_catch_up_with() 
         assert!(slowest < STUCK, "seed {seed}: a backup has taken {slowest:?}");
         assert_eq!(terms(&grid), before, "seed {seed}");
         grid.calm();
+        crate::sidelines::wait_out_the_hour(&grid, 5);
         grid.wait_for_map(|_| nodes[..3].iter().all(owns_a_slot));
     }
 }
 
-/// It may have no call of its own under way, and so nobody to miss.
+/// Nothing else is wrong with it: it answers heartbeats and pings, and misses nobody.
 #[test]
-fn a_node_that_was_stuck_is_asked_to_call_others() {
+fn a_node_that_was_stuck_gets_no_slot_back_to_be_stuck_with_again() {
     let grid = grid_of_four_supernodes(0);
     let map = grid.map();
-    let peer = map.slots().map(|slot| &map.nodes[&slot.owner.node].info.name).next().unwrap().clone();
-    let is_asked = Arc::new(AtomicBool::new(false));
-    let (noted, watched) = (is_asked.clone(), peer.clone());
-    grid.hold(Leg::Request, move |to, probe: Probe| {
-        noted.fetch_or(to == watched && probe.suspects.len() >= 3, Relaxed);
-        false
-    });
+    let holder = map.slots().next().unwrap().owner;
+    let peer = map.nodes[&holder.node].info.name.clone();
     grid.hold(Leg::Request, move |to, _: Append| to == peer);
     (0..8).for_each(|_| _ = grid.finish(grid.begin_timed_back_up("monday")));
     grid.wait(STUCK);
-    assert!(is_asked.load(Relaxed));
+    let before = terms(&grid);
+    grid.wait(50 * STUCK);
+    assert!(grid.map().slots().all(|slot| slot.owner != holder) && terms(&grid) == before);
 }

@@ -261,6 +261,7 @@ impl BlockApi for Door {
                 placement,
                 loss_suspected: state.tells_of_a_loss,
                 lacks_lists: false,
+                slow_gateways: Vec::new(),
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: state.epoch,

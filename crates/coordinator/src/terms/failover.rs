@@ -126,8 +126,7 @@ impl Failover {
         }
         let GridSnapshot { map, health_view, layout, .. } = grid;
         let (mut cause, broken) = self.complaints(grid, supernode);
-        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot) && !self.awaits_rejoin());
-        cause.slow = serving.filter(|(_, slot)| health_view.holds_up_writes(slot.owner)).map(|it| it.0).collect();
+        cause.slow = self.slow_slots(health_view, supernode);
         let hung_after = grid.watch.detector.latency().stretch(STUCK);
         cause.hung =
             cause.slow.iter().copied().filter(|at| health_view.blocked_for(supernode, *at) >= hung_after).collect();
@@ -161,6 +160,11 @@ impl Failover {
         let can_wait =
             !cause.slow.is_empty() && !complaint && self.stage == Stage::Running && supernode.slots.iter().all(works);
         Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over, can_wait })
+    }
+
+    pub fn slow_slots(&self, health_view: &HealthView, supernode: &Supernode) -> Vec<u8> {
+        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot) && !self.awaits_rejoin());
+        serving.filter(|(_, slot)| health_view.holds_up_writes(slot.owner)).map(|it| it.0).collect()
     }
 
     pub fn attempted(&mut self, supernode: &Supernode, end: Result<End, NotEnded>) {

@@ -115,8 +115,11 @@ impl Attempt<'_> {
 
         let (leader, mut grace_ends) = (usize::from(self.supernode.leader), None);
         while !self.has_quorum() || !awaited.is_empty() {
-            let answer = if !self.has_quorum() || awaited.contains(&leader) {
+            let answer = if !self.has_quorum() {
                 self.calls.next().await
+            } else if awaited.contains(&leader) && !self.shared.watch.lock().detector.is_slow(slots[leader].owner) {
+                let Ok(answer) = tokio::time::timeout(GRACE, self.calls.next()).await else { continue };
+                answer
             } else {
                 timeout_at(*grace_ends.get_or_insert(Instant::now() + GRACE), self.calls.next()).await.ok().flatten()
             };

@@ -25,7 +25,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub use fencing::{End, NotEnded, end};
 use gridvault_protocol::{
-    map::{Map, Supernode},
+    map::{Holder, Map, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
     prefix::Prefix,
 };
@@ -54,12 +54,20 @@ impl Terms {
     pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         placement::finish_handovers(map, health_view);
         let (away_for, timeout) = (absences::away_for(map, watch), map.settings.rebuild_after);
-        placement::drop_previous_owners(map, health_view, |_, absent_owner| away_for(absent_owner) >= timeout);
+        // A sidelined disk still serves what it has, so only the time for which it is down counts.
+        let is_overdue = |it: Holder, is_parked| match is_parked {
+            true => watch.is_down(it.node) && watch.down_for(it.node) >= timeout,
+            false => away_for(it) >= timeout,
+        };
+        placement::drop_previous_owners(map, health_view, is_overdue);
         placement::reinstate_previous_owners(map, health_view);
         if self.has_unrecorded_change() {
             self.record_changes(map, health_view, watch);
         }
         absences::record(map, watch);
+        if let Some(now_ms) = watch.guarded_ms() {
+            placement::review_sidelines(map, health_view, now_ms);
+        }
     }
 
     fn record_changes(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
@@ -83,6 +91,9 @@ impl Terms {
                 _ if !may_change() => {}
                 Stage::Ended(end) => {
                     failover.cut.into_iter().for_each(|cut| map.add_cut(cut));
+                    // A peer that has been found slow during the fencing would otherwise cost another term.
+                    let slow = map.supernodes.get(&prefix).map(|ended| failover.slow_slots(health_view, ended));
+                    failover.cause.slow.extend(slow.into_iter().flatten());
                     placement::end_term(map, health_view, &mut layout, (prefix, failover.term), end, &failover.cause)
                 }
                 Stage::Rescued(predecessor, end) => {

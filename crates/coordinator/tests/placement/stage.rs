@@ -17,7 +17,7 @@ use gridvault_api::{AdminCommand, AdminReply};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, form};
 use gridvault_platform::*;
-use gridvault_protocol::{lineage::Acceptor, map::*, prefix::Prefix, region::Region, report::*};
+use gridvault_protocol::{clock::ClockReading, lineage::Acceptor, map::*, prefix::Prefix, region::Region, report::*};
 use gridvault_wire::{Fault, Incoming, Request, ask, control::*, round::*};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -40,8 +40,11 @@ pub struct Script {
     /// How long a plan takes.
     pub computing: Duration,
     pub fences: usize,
+    /// Of each disk, which holds 1 TiB.
+    pub used_bytes: u64,
     coordinators: BTreeMap<String, (Arc<Coordinator>, CancellationToken)>,
     draws: u64,
+    began: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ impl Stage {
 
     pub async fn formed(nodes: u64, coordinators: &[&str]) -> Self {
         let stage = Self::default();
+        stage.0.lock().began = Some(Instant::now());
         stage.0.lock().nodes =
             (0..nodes).map(|number| (format!("n{number}"), Actor { number, ..Actor::default() })).collect();
         coordinators.iter().for_each(|name| stage.start(name));
@@ -208,7 +212,7 @@ impl Script {
                 id,
                 mount,
                 capacity_bytes: 1 << 40,
-                used_bytes: 0,
+                used_bytes: self.used_bytes,
                 headroom_bytes: 0,
                 limit_bytes: 1 << 40,
                 full: false,
@@ -221,7 +225,10 @@ impl Script {
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
             coordinator: None,
-            clock: Default::default(),
+            clock: ClockReading {
+                guarded_ms: self.began.map_or(0, |it| it.elapsed().as_millis() as u64),
+                ..Default::default()
+            },
             sweep_due: false,
             usage: Default::default(),
             served: Default::default(),

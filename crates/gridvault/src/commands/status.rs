@@ -386,7 +386,7 @@ fn advice(status: &Status) -> Option<&'static str> {
          their nodes."
     } else if status.nodes.iter().any(|node| !node.slow_folders.is_empty()) {
         "Some disks are slow, and other disks stand in for them where they can. Look at their drives, and at the load on \
-         their nodes. One that is quick again comes back by itself."
+         their nodes. One that has been replaced is tried again after an hour, or once its node is restarted."
     } else {
         return None;
     })

@@ -2,18 +2,21 @@
 //!
 //! A check takes three steps. A roll call vouches for most supernodes at once, and nearly always for all. If it leaves some
 //! unproven, the gateway *walks* the tree's pointer blocks, and asks the leader about each block that lies in one of those.
+//! Meanwhile further roll calls may spare it the rest of the walk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result};
 use gridvault_block::{Address, Child, Subtree};
-use gridvault_protocol::{manifest::Shape, map::Supernode};
+use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
 use gridvault_wire::leader::{Vouch, Word};
+use tokio::time::sleep;
 
 use super::{
     Gateway,
     read::Reader,
+    roll_scope::Unproven,
     router::by_supernode,
     walk::{LOWEST_AT_ONCE, Met, Walk},
 };
@@ -58,7 +61,16 @@ impl Gateway {
             _ if tops.is_empty() => return Ok(doubts),
             Purpose::Commit => {
                 tops.iter().for_each(|top| walk.meet(*top, tops[0].address));
-                self.unproven_for_commit(tops, &mut walk).await?
+                let Unproven { region, may_pass_within } = self.unproven_for_commit(tops, &mut walk).await?;
+                if let Some(wait) = may_pass_within.filter(|_| !region.is_empty()) {
+                    let walking = sleep(wait).then(|()| self.walk(walk, &region, doubts, purpose, is_awaited).boxed());
+                    return tokio::select! {
+                        biased;
+                        () = self.until_all_pass(region.clone()) => Ok(Doubts::new()),
+                        doubts = walking => doubts,
+                    };
+                }
+                region
             }
             Purpose::Hits => {
                 let failed = self.roll_calls.recent(&self.router).await?.failed.clone();
@@ -71,6 +83,18 @@ impl Gateway {
                 failed
             }
         };
+        self.walk(walk, &unproven, doubts, purpose, is_awaited).await
+    }
+
+    /// Adds to `doubts` the tops of the walk's blocks in `unproven` for which no leader vouches.
+    async fn walk(
+        &self,
+        mut walk: Walk,
+        unproven: &Region,
+        mut doubts: Doubts,
+        purpose: Purpose,
+        is_awaited: IsAwaited<'_>,
+    ) -> Result<Doubts> {
         while !unproven.is_empty() {
             walk.met.retain(|met| unproven.contains(&met.block));
             let found = if walk.met.len() >= MAX_ADDRESSES || walk.is_at_the_end() && !walk.met.is_empty() {

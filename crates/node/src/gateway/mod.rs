@@ -35,7 +35,7 @@ mod trails;
 mod walk;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -283,7 +283,9 @@ impl BlockApi for Gateway {
         // A root request that bears an old epoch cannot be retried.
         self.router.map.await_news().await;
         let map = self.begin(0)?;
-        let gateways = map.some_gateways(self.host.random() as usize);
+        let starved = BTreeSet::from_iter(map.starved_nodes());
+        let slow_gateways = starved.iter().filter_map(|it| Some(map.nodes.get(it)?.info.gateway_endpoint.clone()));
+        let (gateways, slow_gateways) = (map.some_gateways(self.host.random() as usize), slow_gateways.collect());
         let domain = self.grant.domain;
         Ok(GridInfo {
             domain,
@@ -298,6 +300,7 @@ impl BlockApi for Gateway {
             down: self.router.coordinators.bulletin().down.prefixes().map(Prefix::homes).collect(),
             epoch: map.collection.epoch,
             gateways,
+            slow_gateways,
         })
     }
 

@@ -6,7 +6,10 @@
 //! | On few disks | Only those | It would spend most of its time waiting for the grid's |
 //! | Any other, or one whose own has failed | The grid's | All backups that are waiting share it |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridvault_api::{Result, SMALL_WRITE_BYTES};
 use gridvault_block::{Child, Height};
@@ -29,15 +32,29 @@ const MAX_DISKS: usize = 4 * SLOTS;
 /// No more pointer blocks are read to find a tree's homes.
 const MAX_POINTERS: usize = 16;
 
+/// About how fast a tree of deltas is walked on busy hard disks.
+const WALKED_BYTES_PER_MS: u64 = 32 << 10;
+/// A new term has been surveyed by then, and its predecessor's last batch checked.
+const LONGEST_WAIT_TO_WALK: Duration = Duration::from_secs(4);
+
+/// What the roll calls for a commit have left open.
+#[derive(Default)]
+pub(super) struct Unproven {
+    pub region: Region,
+    /// Set if a later roll call may well pass, as after a failover. A walk loads the disks just when they are busiest, so
+    /// it begins only after about as long as it would take.
+    pub may_pass_within: Option<Duration>,
+}
+
 impl Gateway {
     /// Covers each supernode of the trees that has passed no roll call since this call. What this reads of the trees
     /// stays in their `walk`.
-    pub(super) async fn unproven_for_commit(&self, tops: &[Child], walk: &mut Walk) -> Result<Region> {
+    pub(super) async fn unproven_for_commit(&self, tops: &[Child], walk: &mut Walk) -> Result<Unproven> {
         if matches!(tops, [top] if top.subtree.height == Height(1) && top.subtree.bytes <= SMALL_BYTES) {
             self.descend(walk, Purpose::Commit).await?;
         }
         if walk.is_at_the_end() && walk.met.len() <= SMALL_BLOCKS {
-            return Ok(Region::around([Prefix::ALL]));
+            return Ok(Unproven { region: Region::around([Prefix::ALL]), may_pass_within: None });
         }
         let bytes = tops.iter().fold(0u64, |sum, top| sum.saturating_add(top.subtree.bytes));
         if bytes <= self.limits.own_roll_call_bytes
@@ -47,14 +64,25 @@ impl Gateway {
         {
             gridvault_protocol::mark("a roll call for one backup");
             if all_pass(&map, &supernodes, |node, call| ask_node(&self.router, node, call)).await {
-                return Ok(Region::default());
+                return Ok(Unproven::default());
             }
         }
-        let failed = self.roll_calls.next(&self.router).await?.failed.clone();
-        if !failed.is_empty() {
+        let roll = self.roll_calls.next(&self.router).await?;
+        if !roll.failed.is_empty() {
             gridvault_protocol::mark("a tree that is walked");
         }
-        Ok(failed)
+        let may_pass = !roll.knows_of_a_loss && self.router.coordinators.bulletin().down.is_empty();
+        let walk_takes = Duration::from_millis(bytes / WALKED_BYTES_PER_MS).min(LONGEST_WAIT_TO_WALK);
+        Ok(Unproven { region: roll.failed.clone(), may_pass_within: may_pass.then_some(walk_takes) })
+    }
+
+    /// Returns once each supernode of `region` has passed some roll call, which need not be the same for all.
+    pub(super) async fn until_all_pass(&self, mut region: Region) {
+        while !region.is_empty() {
+            let Ok(roll) = self.roll_calls.next(&self.router).await else { return std::future::pending().await };
+            region = Region::around(region.prefixes().filter(|prefix| roll.failed.overlaps(*prefix)));
+        }
+        gridvault_protocol::mark("a commit that a later roll call has passed");
     }
 
     /// Supernodes that have every block of the walk between them, unless they have too many disks.

@@ -283,8 +283,8 @@ impl BlockReader {
         purpose: Purpose,
         progress: &Progress,
     ) -> impl Iterator<Item = Result<Bytes, Shortfall>> + Send + use<> {
-        let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
-        let is_stuck = |node| self.rpc.shunned.contains(node) || self.stuck_holders.contains(node);
+        let is_avoided = |node| self.rpc.is_avoided(node) || self.slow_holders.contains(node);
+        let is_stuck = |node| self.rpc.is_avoided(node) || self.stuck_holders.contains(node);
         let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided, is_stuck);
         let mut gatherings: Vec<_> = shares.into_iter().map(begin).collect();
         let (mut calls, began) = (FuturesUnordered::new(), Instant::now());

@@ -20,7 +20,7 @@ use futures::{
 use gridvault_api::Pace;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    detector::timeouts::{DISPUTED, PING_EVERY, STUCK},
+    detector::timeouts::{CUT_OFF, DISPUTED, PING_EVERY, STUCK},
     frame,
     manifest::{Link, Manifest},
     map::Supernode,
@@ -267,6 +267,11 @@ impl Peers {
         let is_down = |slot: usize| !self.mounted[slot] || self.rpc.is_silent(self.shards[slot].holder.node);
         self.awaited(PING_EVERY).iter().any(|(slot, _)| is_down(usize::from(*slot)))
             || (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(STUCK)).len())
+    }
+
+    /// Whether a few peers keep the batch in flight waiting, long after the others have taken it.
+    pub fn has_a_straggler(&self) -> bool {
+        (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(CUT_OFF)).len())
     }
 
     /// Returns once this leader waits in vain for peers and hears no coordinator, and so would never learn of its

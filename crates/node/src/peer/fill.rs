@@ -560,7 +560,7 @@ impl Filler {
             if missing.is_empty() {
                 break;
             }
-            if self.rpc.shunned.contains(previous_owner.holder.node) {
+            if self.rpc.is_avoided(previous_owner.holder.node) {
                 consulted.remove(&previous_owner.holder);
                 continue;
             }

@@ -21,10 +21,8 @@ use tokio::{
 
 use super::{Store, Volume};
 
-/// About as large as a small commit, since that is what its time is compared with.
+/// About as large as a small commit.
 const TEST_WRITE: [u8; 1024] = [0; _];
-/// A volume whose operations are rationed is quick for as long as little is asked of it.
-const SYNCS_PER_TEST: usize = 32;
 /// See [`Store::watched`].
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
@@ -34,16 +32,14 @@ pub(super) struct Timer {
     /// The coordinator's last word.
     is_found_slow: AtomicBool,
     started: Instant,
-    /// Held during a test write.
-    testing: tokio::sync::Mutex<()>,
     /// When the journal began the last commit that it has synced.
     synced_from: watch::Sender<Option<Instant>>,
 }
 
 impl Timer {
     pub fn new() -> Self {
-        let (meter, reads, is_found_slow, synced_from, testing) = Default::default();
-        Self { meter, reads, is_found_slow, synced_from, started: Instant::now(), testing }
+        let (meter, reads, is_found_slow, synced_from) = Default::default();
+        Self { meter, reads, is_found_slow, synced_from, started: Instant::now() }
     }
 }
 
@@ -136,19 +132,8 @@ impl Store {
         if self.timer.meter.lock().is_awaited() { Duration::ZERO } else { since }
     }
 
-    /// Lets a disk that was found slow show that it has recovered, by a write that nobody waits for.
-    pub async fn time_test_write(&self) {
-        let Ok(_testing) = self.timer.testing.try_lock() else { return };
-        let Ok(_reservation) = self.reserve_for_checkpoint(TEST_WRITE.len()) else { return };
-        let draft = self.draft();
-        let write = move |volume: &Volume| volume.write(draft, 0, &TEST_WRITE).and_then(|()| volume.sync(draft));
-        for _ in 0..SYNCS_PER_TEST {
-            // A disk that still has slots is measured by their commits, and must not be made slower.
-            if self.run_timed(write).await.is_err() || self.timer.meter.lock().is_awaited() {
-                break;
-            }
-        }
-        drop(self.run(move |volume| volume.remove(draft)).await);
+    pub fn forget_commit_times(&self) {
+        self.timer.meter.lock().forget_commits();
     }
 
     /// Awaits `work` that needs the disk, and may rightly take minutes without a commit. The detector finds a disk that

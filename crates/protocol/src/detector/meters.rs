@@ -24,6 +24,10 @@ impl Samples {
         self.0.into_iter().max().unwrap_or_default()
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = Duration> {
+        self.0.into_iter()
+    }
+
     pub fn mean(&self) -> Duration {
         self.0.iter().sum::<Duration>() / self.1.max(1) as u32
     }
@@ -129,6 +133,11 @@ impl DiskMeter {
             self.delays.push(Duration::ZERO);
             self.sampled = now;
         }
+    }
+
+    /// For a disk that gets no commits, and whose old ones would count against it when it gets some again.
+    pub fn forget_commits(&mut self) {
+        (self.service, self.commits) = Default::default();
     }
 
     pub fn timing(&mut self, work: u64, now: Duration) -> Timing {

@@ -83,6 +83,8 @@ pub struct Detector {
     /// The nodes that have long missed all those whom they ping, although most others hear both.
     cannot_call: BTreeSet<NodeId>,
     disks: BTreeMap<Holder, Disk>,
+    /// The disks of nodes that may be about to be found starved, and so make poor stand-ins.
+    late: BTreeSet<Holder>,
     /// The supernodes that wait for a disk which has been found stuck.
     stuck: BTreeSet<Prefix>,
     /// During a general stall, when the next disk may be found slow.
@@ -183,10 +185,10 @@ impl Detector {
 
     /// Draws the conclusions from the heartbeats and the pings. Returns the nodes that have just been found down.
     pub fn review(&mut self, now: Duration) -> Vec<NodeId> {
-        // The slowest 3 nodes, or 5%, are left out: so few are a fault, and must not delay their own detection.
+        // The slowest 3 nodes, or a tenth, are left out: so few are a fault, and must not delay their own detection.
         let mut round_trips: Vec<_> = self.up().map(|(_, node)| node.round_trips.max()).collect();
         round_trips.sort_unstable();
-        let few = (SLOTS - QUORUM).max(round_trips.len() / 20);
+        let few = (SLOTS - QUORUM).max(round_trips.len() / 10);
         self.latency = Latency(round_trips.into_iter().nth_back(few).unwrap_or_default());
 
         let mut votes = BTreeMap::<NodeId, Votes>::new();

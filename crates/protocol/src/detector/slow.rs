@@ -7,10 +7,11 @@
 //! - the time for which it has completed nothing, while commits were waiting;
 //! - the time by which its node is late with heartbeats, beyond what it has spent computing.
 //!
-//! They are still measured once the disk has been replaced, so it gets no slot back until it has recovered. As a last
-//! resort, a disk is also slow if it is *stuck*: it keeps a leader waiting for far longer than its queue explains. That
-//! catches what the rest misses, such as a network that passes only small packets. So throughout the
-//! probation that follows, the disk's node has to echo large messages.
+//! As a last resort, a disk is also slow if it is *stuck*: it keeps a leader waiting for far longer than its queue
+//! explains. That catches what the rest misses, such as a network that passes only small packets.
+//!
+//! A probation lasts seconds. A disk that is slow, or fails twice, is an *offender*, and the map then keeps it out for far
+//! longer: see [`crate::placement::review_sidelines`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,8 +21,8 @@ use std::{
 use super::{
     Detector, MIN_WITNESSES, Node,
     timeouts::{
-        CUT_OFF, FORGIVEN_AFTER, LATE, PROBATION, REPLACE_EVERY, SILENT, SLOW_HEARTBEAT, SLOW_READ, SLOW_SYNC,
-        SLOWEST_SYNC, STALLED, STUCK,
+        CUT_OFF, FAILS_AGAIN_WITHIN, LONG_PROBATION, PROBATION, REPLACE_EVERY, SILENT, SLOW_HEARTBEAT, SLOW_READ,
+        SLOW_SYNC, SLOWEST_SYNC, STALLED, STARVED, STUCK,
     },
 };
 use crate::{
@@ -38,24 +39,30 @@ const SLOW_FACTOR: u32 = 4;
 const STUCK_FACTOR: u32 = 8;
 /// The files of a slot that its batches write to: a log and a container.
 const FILES_PER_SLOT: u32 = 2;
-const MAX_FAILURES: u32 = 6;
-/// Measured slowness counts as this many failures, since it tends to come back with the load.
-const SLOW_FAILURES: u32 = 5;
+/// So many heartbeats may add up to [`STARVED`].
+const LATEST_HEARTBEATS: usize = 5;
 
 /// What the detector remembers of one mount of a disk.
 #[derive(Clone, Default)]
 pub(super) struct Disk {
     mount: Option<Mount>,
-    failures: u32,
+    /// The worst cause of its last probation.
+    trouble: Option<Trouble>,
     probation_ends: Duration,
     seems_slow_since: Option<Duration>,
     is_slow: bool,
-    /// It is on a long probation, throughout which it is timed by test writes.
-    is_tested: bool,
-    /// It has been found stuck, and has been on probation ever since.
-    was_stuck: bool,
-    /// The service time for which it was put on that probation, if that was the reason.
-    found_slow_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    /// It was full, or failed to lead.
+    Unfit,
+    UnfitAgain,
+    /// It was down, or cut off.
+    Absent,
+    AbsentAgain,
+    Slow,
+    Starved,
 }
 
 /// The evidence of slowness at one moment.
@@ -64,23 +71,23 @@ pub struct Slowness {
     disks: BTreeMap<Holder, Evidence>,
     /// The supernodes that wait for each of the disks that are stuck.
     stuck: Vec<(Prefix, Holder)>,
+    /// The disks whose nodes have just been late with a heartbeat.
+    late: BTreeSet<Holder>,
     /// The number of terms that are not open.
     opening: usize,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Evidence {
-    /// The least number of failures that it counts as.
-    failures: u32,
+    trouble: Trouble,
     /// For how long the disk must stay slow. The kernel's write-back of a disk's files is work that nobody counts, and
     /// takes less time than a sync of each file would.
     must_last: Duration,
-    service_time: Option<Duration>,
 }
 
 impl Detector {
     /// Gathers the evidence for [`Self::review_slowness`]. It is a step of its own because it scans every slot.
-    pub fn find_slowness(&self, map: &Map, health_view: &HealthView) -> Slowness {
+    pub fn find_slowness(&self, map: &Map, health_view: &HealthView, now: Duration) -> Slowness {
         let mut slots = IdMap::<Holder, u32>::default();
         map.slots().for_each(|slot| *slots.entry(slot.owner).or_default() += 1);
         let disks =
@@ -92,32 +99,27 @@ impl Detector {
             delays.get(delays.len() / 2).copied().unwrap_or_default()
         };
         let (service, commit) = (median(|disk, _| disk.mean), median(|disk, _| disk.commit));
-        // A disk that has made few commits has no typical time for one yet.
-        let usual_commit = commit.max(service);
         let wait = median(|disk, _| disk.delay.max(disk.stalled_for));
         let heartbeat = median(|_, node| node.idle_delays.mean());
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
         let mut slowness = Slowness::default();
         for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
-            let tested = self.disks.get(&holder).filter(|disk| disk.is_tested);
-            // A busy node is as late to see that a commit is done as it is to see a heartbeat.
-            let allowance = SLOW_SYNC + node.round_trips.mean();
-            // A test write is like a whole commit. But load makes the others' commits longer, which must not pass for
-            // a recovery: the disk must also have got faster itself.
-            let is_no_faster = |then: Duration| typical > then / 2 && typical.saturating_sub(allowance) > service;
-            let has_slow_syncs = exceeds(typical, allowance, if tested.is_some() { usual_commit } else { service })
-                || tested.and_then(|disk| disk.found_slow_at).is_some_and(is_no_faster);
-            // A read may have to wait for a commit, and the commits are judged by themselves.
-            if has_slow_syncs
+            let allowed = self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat;
+            let is_late = node.idle_delays.newest_first().take(LATEST_HEARTBEATS).any(|delay| delay > allowed);
+            slowness.late.extend(is_late.then_some(holder));
+            if is_starved(node, allowed, now) {
+                slowness.disks.insert(holder, Evidence { trouble: Trouble::Starved, must_last: Duration::ZERO });
+                continue;
+            }
+            // A busy node is as late to see that a commit is done as it is to see a heartbeat. A read may have to wait for
+            // a commit, and the commits are judged by themselves.
+            if exceeds(typical, SLOW_SYNC + node.round_trips.mean(), service)
                 || exceeds(read, SLOW_READ + own_commit + node.round_trips.mean(), service)
                 || exceeds(stalled_for, self.latency.pad(STALLED), wait)
-                || exceeds(node.idle_delays.typical(), self.latency.stretch(SLOW_HEARTBEAT), heartbeat)
             {
                 let must_last = commit.min(SLOWEST_SYNC) * FILES_PER_SLOT * *slots.get(&holder).unwrap_or(&0);
-                // A test write that slow reads have held up sets no mark. The disk might never get twice as fast.
-                let service_time = (has_slow_syncs && tested.is_none()).then_some(typical);
-                slowness.disks.insert(holder, Evidence { failures: SLOW_FAILURES, must_last, service_time });
+                slowness.disks.insert(holder, Evidence { trouble: Trouble::Slow, must_last });
             }
         }
         for supernode in map.supernodes.values() {
@@ -129,7 +131,7 @@ impl Detector {
                 stuck = vec![supernode.leading_slot().owner];
             }
             for holder in stuck {
-                slowness.disks.entry(holder).or_default();
+                slowness.disks.entry(holder).or_insert(Evidence { trouble: Trouble::Slow, must_last: Duration::ZERO });
                 slowness.stuck.push((supernode.prefix, holder));
             }
         }
@@ -149,12 +151,14 @@ impl Detector {
 
     /// Turns evidence into verdicts, at a limited rate. When many nodes seem slow at once, or one after another, or
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
-    pub fn review_slowness(&mut self, Slowness { mut disks, stuck, opening }: Slowness, now: Duration) {
+    pub fn review_slowness(&mut self, Slowness { mut disks, stuck, late, opening }: Slowness, now: Duration) {
+        self.late = late;
         let (mut new, mut lately) = (BTreeSet::new(), BTreeSet::new());
         for (holder, disk) in &mut self.disks {
             let evidence = disks.get(holder);
             disk.seems_slow_since = evidence.map(|_| disk.seems_slow_since.unwrap_or(now));
-            disk.is_slow = evidence.is_some() && (disk.is_slow || disk.is_tested);
+            // An offender that is slow again, or still, is no news.
+            disk.is_slow = evidence.is_some() && (disk.is_slow || disk.is_an_offender(now));
             match evidence.zip(disk.seems_slow_since).filter(|_| !disk.is_slow) {
                 Some((evidence, since)) if now < since + evidence.must_last => _ = disks.remove(holder),
                 due => new.extend(due.map(|_| holder.node)),
@@ -171,48 +175,37 @@ impl Detector {
         } else {
             self.next_turn = None;
         }
-        let stay_stuck: BTreeSet<_> =
-            self.disks_where(|disk| disk.was_stuck).filter(|it| self.misses_all(it.node, LATE) > 0).collect();
         for (holder, disk) in &mut self.disks {
             let verdict = disks.get(holder).filter(|_| disk.is_slow || new.contains(&holder.node));
             // A node that can call nobody would be stuck as soon as it had to fetch a log.
-            let is_unfit = self.cut_off.contains(&holder.node) || self.cannot_call.contains(&holder.node);
-            if verdict.is_some() || is_unfit || stay_stuck.contains(holder) {
-                disk.fail(verdict.map_or(0, |evidence| evidence.failures), now);
+            let is_absent = self.cut_off.contains(&holder.node) || self.cannot_call.contains(&holder.node);
+            if let Some(trouble) = verdict.map(|it| it.trouble).or(is_absent.then_some(Trouble::Absent)) {
+                disk.fail(trouble, now);
             }
-            (disk.is_slow, disk.is_tested) =
-                (verdict.is_some(), now < disk.probation_ends && disk.failures >= SLOW_FAILURES);
-            disk.found_slow_at =
-                disk.found_slow_at.or(verdict.and_then(|it| it.service_time)).filter(|_| disk.is_tested);
-            disk.was_stuck |= disk.is_slow && stuck.iter().any(|(_, it)| it == holder);
-            disk.was_stuck &= now < disk.probation_ends;
+            disk.is_slow = verdict.is_some();
         }
-        let is_slow = |holder: &Holder| self.disks.get(holder).is_some_and(|disk| disk.is_slow);
-        self.stuck = stuck.into_iter().filter(|(_, holder)| is_slow(holder)).map(|(prefix, _)| prefix).collect();
+        self.stuck = stuck.into_iter().filter(|(_, holder)| self.is_slow(*holder)).map(|(prefix, _)| prefix).collect();
     }
 
-    /// A node that answers calls and can make none gets stuck whenever it has to fetch a log. So one that has been stuck
-    /// is asked to ping a few others, and its probation lasts while it hears none of them. So is one that misses all
-    /// those whom it pings, to tell this from a broken link.
+    /// A node that misses all those whom it pings is asked to ping a few others, to tell this from a broken link.
     pub fn test_calls(&self, node: NodeId, now: Duration) -> impl Iterator<Item = NodeId> {
-        let is_in_doubt = !self.stuck_disks(node).is_empty() || self.misses_all(node, CUT_OFF) > 0;
-        let count = if is_in_doubt { MIN_WITNESSES } else { 0 };
+        let count = if self.misses_all(node, CUT_OFF) > 0 { MIN_WITNESSES } else { 0 };
         self.up().map(|(id, _)| id).filter(move |id| *id != node && self.is_prompt(*id, now)).take(count)
     }
 
     /// Puts a disk on probation for a reason of the coordinator's own: it was full, or failed to lead.
     pub fn put_on_probation(&mut self, holder: Holder, now: Duration) {
-        self.disks.entry(holder).and_modify(|disk| disk.fail(0, now));
+        self.disks.entry(holder).and_modify(|disk| disk.fail(Trouble::Unfit, now));
     }
 
-    /// The node's disks that have been found slow. They get no writes to be measured by, so it should test them.
-    pub fn slow_disks(&self, node: NodeId) -> Vec<DiskId> {
-        self.disks_of(node).filter(|(_, disk)| disk.is_tested).map(|(holder, _)| holder.disk).collect()
+    pub fn is_slow(&self, holder: Holder) -> bool {
+        self.disks.get(&holder).is_some_and(|disk| disk.is_slow)
     }
 
-    /// The node's disks that are on probation for having been stuck.
-    pub fn stuck_disks(&self, node: NodeId) -> Vec<Holder> {
-        self.disks_of(node).filter(|(_, disk)| disk.was_stuck).map(|(holder, _)| *holder).collect()
+    /// The node's disks that have lately been found slow.
+    pub fn slow_disks(&self, node: NodeId, now: Duration) -> impl Iterator<Item = DiskId> {
+        let was_slow = move |disk: &Disk| now < disk.probation_ends && disk.trouble >= Some(Trouble::Slow);
+        self.disks_of(node).filter(move |(_, disk)| was_slow(disk)).map(|(holder, _)| holder.disk)
     }
 
     fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (&Holder, &Disk)> {
@@ -228,11 +221,23 @@ impl Detector {
         health_view.stuck.clone_from(&self.stuck);
         health_view.slow = self.disks_where(|disk| disk.is_slow).collect();
         health_view.on_probation = self.disks_where(|disk| now < disk.probation_ends).collect();
+        health_view.on_probation.extend(&self.late);
+        let offenders = self.disks.iter().filter(|(_, disk)| disk.is_an_offender(now));
+        health_view.offenders = offenders.map(|(it, disk)| (*it, disk.trouble == Some(Trouble::Starved))).collect();
     }
 
     fn disks_where(&self, test: impl Fn(&Disk) -> bool) -> impl Iterator<Item = Holder> {
         self.disks.iter().filter(move |(_, disk)| test(disk)).map(|(holder, _)| *holder)
     }
+}
+
+/// Whether the node's heartbeats are later than is `allowed`: most of them, or a few by far. No single one is enough, since
+/// a node that has paused once is no slower for it.
+fn is_starved(node: &Node, allowed: Duration, now: Duration) -> bool {
+    let awaited = Some(node.silence(now)).filter(|silence| *silence > allowed);
+    let latest = awaited.into_iter().chain(node.idle_delays.newest_first()).take(LATEST_HEARTBEATS);
+    let late: Duration = latest.filter(|delay| *delay > allowed).map(|delay| delay.min(STARVED / 2)).sum();
+    late >= STARVED || node.idle_delays.typical() > allowed
 }
 
 impl Disk {
@@ -244,16 +249,27 @@ impl Disk {
                 return true;
             }
             // It was frozen or cut off, which is likelier to happen again than a restart is.
-            Some(_) if has_returned => self.fail(0, now),
+            Some(_) if has_returned => self.fail(Trouble::Absent, now),
             _ => {}
         }
         false
     }
 
-    /// A failure during probation starts it afresh. One that comes after it also doubles it.
-    fn fail(&mut self, min_failures: u32, now: Duration) {
-        let before = if now > self.probation_ends + FORGIVEN_AFTER { 0 } else { self.failures };
-        self.failures = (before + u32::from(now >= self.probation_ends)).clamp(min_failures.max(1), MAX_FAILURES);
-        self.probation_ends = now + PROBATION * (1 << self.failures);
+    fn is_an_offender(&self, now: Duration) -> bool {
+        now < self.probation_ends && self.trouble >= Some(Trouble::AbsentAgain)
+    }
+
+    /// A failure during probation starts it afresh. One that comes soon after it is a second failure.
+    fn fail(&mut self, trouble: Trouble, now: Duration) {
+        let before = self.trouble.filter(|_| now <= self.probation_ends + FAILS_AGAIN_WITHIN);
+        let trouble = match (before, trouble) {
+            (Some(before), _) if now < self.probation_ends => trouble.max(before),
+            (Some(before), Trouble::Absent) if before >= Trouble::Absent => Trouble::AbsentAgain,
+            (Some(_), Trouble::Unfit) => Trouble::UnfitAgain,
+            _ => trouble,
+        };
+        let is_first = matches!(trouble, Trouble::Unfit | Trouble::Absent);
+        let probation = if is_first { 2 * PROBATION } else { LONG_PROBATION };
+        (self.trouble, self.probation_ends) = (Some(trouble), self.probation_ends.max(now + probation));
     }
 }

@@ -96,7 +96,7 @@ impl Grid {
                 self.detector.note_answer(node, sent, &self.actors[node.0 as usize].report, self.now);
             }
             self.detector.review(self.now);
-            let slowness = self.detector.find_slowness(&self.map, &self.health_view());
+            let slowness = self.detector.find_slowness(&self.map, &self.health_view(), self.now);
             self.detector.review_slowness(slowness, self.now);
         }
         self
@@ -180,7 +180,7 @@ const CASES: &[(&str, &str, Trouble)] = &[
     ("................", "all turn late at once", |grid| grid.late(0..16, 1500).run(20_000)),
     ("................", "busy, and one is later", |grid| grid.late(0..16, 500).run(2000).late(0..1, 1500).run(9000)),
     ("D...............", "busy, and one is frozen", |grid| grid.late(0..16, 800).run(3000).freeze(0..1).run(3000)),
-    ("...D............", "3 late excuse nobody", |grid| grid.late(0..3, 700).run(2000).freeze(3..4).run(1200)),
+    ("SSSD............", "3 late excuse nobody", |grid| grid.late(0..3, 700).run(2000).freeze(3..4).run(1200)),
 
     ("Cbbbbbbbbbbbbbbb", "cut off", |grid| grid.cut(0..1, 0..16).run(1500)),
     ("CCCbbbbbbbbbbbbb", "an island", |grid| grid.cut(0..3, 3..16).run(30_000)),
@@ -196,12 +196,13 @@ const CASES: &[(&str, &str, Trouble)] = &[
     ("................", "a hard disk among SSDs", |grid| grid.syncs(0..16, 0).syncs(0..1, 15).run(200)),
     ("................", "all disks are slow", |grid| grid.syncs(0..16, 500).run(20_000)),
     ("................", "a disk has a long queue", |grid| grid.disks(0..1, |it| it.delay = ms(20_000)).run(200)),
-    ("S...............", "it is a bit better", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 35).run(90_000)),
     ("p...............", "a slow disk is well", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 5).run(30_000)),
     ("................", "and then trusted", |grid| grid.syncs(0..1, 50).run(500).syncs(0..1, 5).run(33_000)),
     ("S...............", "a disk is stalled", |grid| grid.disks(0..1, |it| it.stalled_for = ms(2500)).run(500)),
     ("................", "all disks are stalled", |grid| grid.disks(0..16, |it| it.stalled_for = ms(9000)).run(20_000)),
     ("S...............", "a node is always late", |grid| grid.late(0..1, 200).run(5000)),
+    ("S...............", "starved", |grid| grid.late(0..1, 600).run(1800)),
+    ("................", "late once", |grid| grid.late(0..1, 900).run(200).late(0..1, 0).run(3000)),
     ("................", "computing", |grid| grid.late(0..1, 200).each(0..1, |it| it.is_computing = true).run(5000)),
     ("S...............", "a peer is stuck", |grid| grid.each(0..1, |it| it.keeps_waiting = ms(7000)).run(200)),
     ("................", "behind its disk's queue", |grid| {
@@ -221,19 +222,17 @@ fn each_trouble_gets_its_verdict() {
 }
 
 #[test]
-#[ignore = "known issue: a starved node is replaced again and again"]
-fn a_node_that_is_slow_whenever_it_has_slots_is_not_replaced_again_and_again() {
-    let (mut grid, mut replacements) = (Grid::new(16), 0);
-    while grid.now < ms(1_200_000) {
-        if grid.run(5000).verdicts().starts_with('.') {
-            assert_eq!(grid.syncs(0..1, 50).run(500).verdicts(), "S...............");
-            grid.syncs(0..1, 5);
-            replacements += 1;
-        }
+fn a_disk_that_is_slow_or_fails_twice_is_an_offender_until_it_is_mounted_again() {
+    let offenders =
+        |grid: &Grid| Vec::from_iter(grid.health_view().offenders.into_iter().map(|(it, whole)| (it.node.0, whole)));
+    let mut grid = Grid::new(16);
+    grid.syncs(0..1, 50).late(1..2, 400).run(3000).syncs(0..1, 5).late(1..2, 0);
+    for expected in [vec![(0, false), (1, true)], vec![(0, false), (1, true), (2, false)]] {
+        grid.cut(2..3, 0..16).run(2000).cuts.clear();
+        assert_eq!(offenders(grid.run(4000)), expected);
     }
-    assert!(replacements <= 4, "{replacements}");
-    grid.each(0..1, |it| it.report.disks[0].mount.0 += 1);
-    assert_eq!(grid.run(2000).verdicts(), "................", "a restart ends its probation");
+    grid.each(0..3, |it| it.report.disks[0].mount.0 += 1);
+    assert_eq!((grid.run(2000).verdicts(), offenders(&grid)), ("................".into(), Vec::new()));
 }
 
 #[test]
@@ -242,6 +241,11 @@ fn in_a_large_grid_a_few_witnesses_decide() {
     grid.cut(0..1, 0..120).freeze(5..6).run(2000);
     assert_eq!(grid.verdicts().replace('b', "."), "C....D..........");
     assert!(grid.actors.iter().filter(|actor| actor.suspects.contains(&NodeId(0))).count() <= MAX_WITNESSES + 1);
+}
+
+#[test]
+fn a_tenth_of_the_nodes_that_starve_together_do_not_excuse_one_another() {
+    assert_eq!(Grid::new(120).late(0..12, 600).run(2000).verdicts(), "SSSSSSSSSSSS....");
 }
 
 #[test]

@@ -40,10 +40,14 @@ pub const READ_ERRORS_EXPLAIN: Duration = Duration::from_secs(120);
 pub const SLOW_HEARTBEAT: Duration = Duration::from_millis(100);
 /// While many disks seem slow, only one of them is replaced in this time.
 pub const REPLACE_EVERY: Duration = Duration::from_secs(10);
-/// The probation of a disk that has been mounted again. Each failure under one mount doubles it.
+/// A node is *slow* once its last few heartbeats have been late by this much in all.
+pub const STARVED: Duration = Duration::from_millis(600);
+/// The probation of a disk that has been mounted again. It is twice as long after a failure under one mount.
 pub const PROBATION: Duration = Duration::from_secs(1);
-/// A disk's failures are forgotten this long after its probation.
-pub const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
+/// The probation of a disk that has been slow, or has failed twice. If it is replaced meanwhile, it is also sidelined.
+pub const LONG_PROBATION: Duration = Duration::from_secs(32);
+/// A failure that comes later than this after a probation is a first one again.
+pub const FAILS_AGAIN_WITHIN: Duration = Duration::from_secs(120);
 /// A node that gets no more heartbeats goes by the last [`Latency`] for this long.
 pub const LATENCY_LASTS: Duration = Duration::from_secs(10);
 

@@ -197,8 +197,10 @@ fn is_whole(map: &Map, supernode: &Supernode, health_view: &HealthView) -> bool 
             && survey.unheard.iter().all(|(_, holder)| health_view.disk(*holder).is_none())
             && in_reach.all(|spread| health_view.holding(spread).count() == SLOTS)
     };
+    let is_at_rest = |at: usize| supernode.slots[at].absent_owner.is_none() || health_view.is_parked(supernode, at);
     health_view.is_open(supernode)
-        && supernode.slots.iter().all(|slot| health_view.serves(slot) && slot.absent_owner.is_none())
+        && health_view.all_serve(&supernode.slots)
+        && (0..SLOTS).all(is_at_rest)
         && survey.is_some_and(|survey| !survey.check_pending && is_repaired(survey))
 }
 
@@ -477,7 +479,9 @@ impl Planner<'_> {
         let too_much = LEADS_TOO_MUCH / nodes.len() as f64;
         for supernode in self.supernodes.values() {
             let (from, share) = (supernode.leading_slot().owner.node, supernode.prefix.share());
-            if self.layout.leads(from) <= too_much {
+            // With few supernodes, some nodes must lead one more than the mean. To make them fewer would help no backup.
+            let unavoidable = (1.0 / (nodes.len() as f64 * share)).ceil() * share;
+            if self.layout.leads(from) <= too_much.max(unavoidable) {
                 continue;
             }
             let fit = supernode.slots.iter().enumerate();

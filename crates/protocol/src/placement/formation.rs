@@ -37,6 +37,7 @@ pub fn form(
         scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
         loss_suspected: false,
         absent_since_ms: Default::default(),
+        sidelined: Default::default(),
         failed_reads: Default::default(),
         cuts: Vec::new(),
         erasure: Epoch::default(),

@@ -1,15 +1,20 @@
 //! The coordinator's view of the grid's health: the nodes' latest reports, without whatever the map shows to be stale.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridvault_api::Parity;
 
-use super::membership::missing_disks;
+use super::{Sideline, membership::missing_disks};
 use crate::{
+    detector::timeouts::STALLED,
     id_map::IdMap,
     map::{DiskId, Holder, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
-    report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
+    report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey, Timing},
+    status::hangs,
 };
 
 /// The nodes that must both last for a slot to count. They differ only while it is not known how far a move has got.
@@ -31,6 +36,8 @@ pub struct HealthView {
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
     chains: IdMap<Prefix, ChainReport>,
+    /// The files that disks are waiting to be told they may delete. Left empty unless some disk is sidelined.
+    unswept: BTreeSet<(Prefix, u8, DiskId)>,
     /// The footprint that a slot of all addresses would have, going by the leaders that have reported.
     footprint_of_all: f64,
     /// Whether some supernode has 8+4 blocks, or some domain has chosen that.
@@ -43,6 +50,10 @@ pub struct HealthView {
     pub(crate) unresponsive: BTreeSet<Holder>,
     /// Disks that have recently failed or been slow. They keep their slots, and get others only as a last resort.
     pub on_probation: BTreeSet<Holder>,
+    /// Those of them that have been slow, or have failed twice, each with whether its whole node was late.
+    pub offenders: BTreeMap<Holder, bool>,
+    /// Those of [`Map::sidelined`] that have not been mounted again.
+    pub sidelined: BTreeMap<Holder, Sideline>,
     /// Nodes that answer the coordinator, but not the other nodes.
     pub cut_off: BTreeSet<NodeId>,
     /// Nodes that do not answer the coordinator, and that the other nodes have not been found to miss.
@@ -75,6 +86,9 @@ impl HealthView {
                     health_view.remounting.insert(holder);
                 }
             }
+            for files in report.unswept.iter().filter(|_| !map.sidelined.is_empty()) {
+                health_view.unswept.extend(files.slots.iter().map(|slot| (files.chain, *slot, files.disk)));
+            }
             health_view.missing.extend(missing_disks(map, node, report));
             for chain in &report.leading {
                 let Some(supernode) = map.supernodes.get(&chain.prefix) else { continue };
@@ -85,6 +99,8 @@ impl HealthView {
             }
         }
         health_view.disks.sort_unstable_keys();
+        let lasts = |(it, sideline): &(Holder, Sideline)| health_view.mount(*it).is_none_or(|it| it == sideline.mount);
+        health_view.sidelined = map.sidelined.iter().map(|(it, sideline)| (*it, *sideline)).filter(lasts).collect();
         let known = health_view.chains.values().filter_map(|chain| Some((chain.prefix, chain.contents?)));
         let (bytes, shares) = known.fold((0.0, f64::MIN_POSITIVE), |(bytes, shares), (prefix, contents)| {
             (bytes + contents.slot_footprint() as f64, shares + prefix.share())
@@ -106,7 +122,39 @@ impl HealthView {
 
     /// Whether the disk is up, and has not failed or been slow lately.
     pub fn is_trusted(&self, holder: Holder) -> bool {
-        self.disk(holder).is_some() && !self.on_probation.contains(&holder)
+        self.disk(holder).is_some() && !self.on_probation.contains(&holder) && !self.sidelined.contains_key(&holder)
+    }
+
+    /// Whether the disk is sidelined, and its turn to have its slot in this supernode back has not come.
+    pub fn is_kept_from(&self, holder: Holder, prefix: Prefix) -> bool {
+        self.sidelined.get(&holder).is_some_and(|sideline| !sideline.admits(prefix))
+    }
+
+    /// Whether the drive itself still hangs, or is slow to read, so that its fragments are of little use.
+    pub(super) fn is_ailing(&self, holder: Holder) -> bool {
+        let ails = |it: Timing| it.stalled_for >= STALLED || !it.read.is_zero() || it.answers_no_read;
+        let is_starved = self.sidelined.get(&holder).is_some_and(|sideline| sideline.is_starved);
+        self.disk(holder).is_some_and(|disk| hangs(disk) || (!is_starved && ails(disk.timing)))
+    }
+
+    /// Whether the slot's absent owner is sidelined, and nothing shows that it and its stand-in lack anything between
+    /// them. Such a slot is neither rebuilt nor waited for. Any further harm to it ends that, and so does a change of
+    /// parity, or a third disk with old files of the slot. Both wait for an owner that has everything.
+    pub fn is_parked(&self, supernode: &Supernode, index: usize) -> bool {
+        let slot = &supernode.slots[index];
+        let has_a_gap = |survey: &Survey| {
+            survey.unheard.iter().all(|(at, _)| usize::from(*at) != index)
+                && !survey.unjoined.contains(&(index as u8))
+                && survey.spreads.iter().any(|spread| spread[index].is_none())
+        };
+        let keeps_old_files = |chain: Prefix| {
+            let mut disks =
+                self.unswept.range((chain, index as u8, DiskId(0))..=(chain, index as u8, DiskId(u64::MAX)));
+            disks.any(|(.., disk)| !slot.names(*disk))
+        };
+        slot.absent_owner.is_some_and(|it| self.sidelined.contains_key(&it) && slot.previous_owners == [it])
+            && !supernode.prefix.lineage().any(keeps_old_files)
+            && !self.survey(supernode).is_some_and(|survey| has_a_gap(survey) || survey.unconverted_bytes > 0)
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -153,7 +201,9 @@ impl HealthView {
 
     /// Whether the disk is up, and yet holds up the writes of any supernode that it is a peer in.
     pub fn holds_up_writes(&self, holder: Holder) -> bool {
-        self.slow.contains(&holder) || self.cut_off.contains(&holder.node)
+        self.slow.contains(&holder)
+            || self.cut_off.contains(&holder.node)
+            || self.sidelined.get(&holder).is_some_and(|sideline| sideline.back_through.is_none())
     }
 
     /// For how long the slot's owner has completed no work, or has given its leader no sign of progress.
@@ -330,6 +380,7 @@ impl HealthView {
         let is_away = |holder| losing.is_some_and(|survey| survey.unheard.contains(&(index as u8, holder)));
         let mut previous_owners = supernode.slots[index].previous_owners.iter();
         previous_owners.any(|holder| !is_away(*holder) && !self.is_superseded(supernode, index, *holder))
+            && !self.is_parked(supernode, index)
     }
 
     /// Whether a slot's owner is in a node that lacks a previous owner of that slot, and has yet to make up for it.
@@ -343,7 +394,10 @@ impl HealthView {
     pub(super) fn may_lack_fragments(&self, supernode: &Supernode, index: usize) -> bool {
         let slot = &supernode.slots[index];
         let is_superseded = |holder: &Holder| self.is_superseded(supernode, index, *holder);
-        self.is_behind(slot) && (slot.previous_owners.is_empty() || !slot.previous_owners.iter().all(is_superseded))
+        let holders_work = slot.holders().all(|holder| self.disk(holder).is_some());
+        self.is_behind(slot)
+            && (slot.previous_owners.is_empty() || !slot.previous_owners.iter().all(is_superseded))
+            && !(holders_work && self.is_parked(supernode, index))
     }
 
     /// Whether the slot's owner is down, or may lack some of its fragments.

@@ -27,7 +27,7 @@ const SURVIVAL_SLACK: f64 = 2.0;
 const MAX_NARROW_WEIGHT: f64 = 4.0;
 /// No disk is given a slot that takes it beyond this fraction of what it holds when full. A full disk loses its slots,
 /// so without the gap they would go back and forth.
-const FULL_ENOUGH: f64 = 0.95;
+pub(super) const FULL_ENOUGH: f64 = 0.95;
 /// Stand-ins are matched exactly in grids of up to this many disks. In larger ones a supernode has many to choose from.
 const MAX_MATCHED_DISKS: usize = 2 * SLOTS;
 

@@ -19,6 +19,7 @@ mod matching;
 mod membership;
 mod merge;
 mod preview;
+mod sidelines;
 mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -35,6 +36,7 @@ pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refresh};
 pub use merge::merge;
 pub use preview::preview;
+pub use sidelines::{HURRY, RETURN_STEP, SIDELINED_FOR, Sideline, review_sidelines};
 pub(crate) use succession::NEARLY_FULL;
 pub use succession::{
     Cause, PlannedChange, drop_previous_owners, end_term, has_sound_peers, reinstate_previous_owners, successor,

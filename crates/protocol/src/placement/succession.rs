@@ -93,10 +93,12 @@ pub fn successor(
 
 /// Whether nothing is wrong with any of the supernode's peers, so that its [`successor`] would change nothing without a
 /// [`Cause`]. That is true of nearly all supernodes at any time, and this finds it out far more cheaply.
-pub fn has_sound_peers(health_view: &HealthView, Supernode { slots, .. }: &Supernode) -> bool {
+pub fn has_sound_peers(health_view: &HealthView, Supernode { prefix, slots, .. }: &Supernode) -> bool {
     let is_sound = |(index, slot): (usize, &Slot)| {
         health_view.disk(slot.owner).is_some_and(|disk| Some(disk.mount) == slot.mount && !disk.full)
-            && slot.absent_owner.is_none()
+            && slot
+                .absent_owner
+                .is_none_or(|it| health_view.is_kept_from(it, *prefix) && health_view.disk(it).is_some())
             && !health_view.holds_up_writes(slot.owner)
             && !health_view.heard_by_others.contains(&slot.owner.node)
             && slots[..index].iter().all(|other| other.owner.node != slot.owner.node)
@@ -164,8 +166,11 @@ pub(super) fn split(map: &mut Map, parent: Prefix) {
 /// Stops waiting for absent owners that are gone or `overdue`, notes which owners have caught up, and drops previous
 /// owners that are no longer needed.
 ///
+/// `overdue` is also told whether the slot is [parked](HealthView::is_parked) on a drive that serves reads. A sidelined disk
+/// is not waited for in any slot that is not parked.
+///
 /// None of that needs a new term, or deletes any file: only a leader's release does that (R11).
-pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: impl Fn(Prefix, Holder) -> bool) {
+pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: impl Fn(Holder, bool) -> bool) {
     let (mut changed, layout) = (Vec::new(), LazyCell::new(|| Layout::new(map, health_view)));
     for supernode in map.supernodes.values() {
         let may_change = |(_, slot): &(usize, &Slot)| slot.unproven || !slot.previous_owners.is_empty();
@@ -176,9 +181,12 @@ pub fn drop_previous_owners(map: &mut Map, health_view: &HealthView, overdue: im
                     || health_view.missing.contains(&absent_owner) && layout.shuns_lacking_nodes(supernode, index);
                 let hopeless = health_view.is_gone(map, absent_owner)
                     && (new_disk_for(absent_owner, health_view, &layout).is_none() || is_shunned());
+                let is_parked =
+                    health_view.is_parked(supernode, index) && slot.holders().all(|it| map.is_active(it.node));
                 !hopeless
+                    && (is_parked || !health_view.is_kept_from(absent_owner, supernode.prefix))
                     && !is_kept_out(map, health_view, supernode, index, absent_owner)
-                    && !overdue(supernode.prefix, absent_owner)
+                    && !overdue(absent_owner, is_parked && !health_view.is_ailing(absent_owner))
             });
             if let Some(survey) = health_view.survey(supernode) {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
@@ -280,7 +288,14 @@ impl Draft<'_> {
     }
 
     fn is_sound(&self, holder: Holder) -> bool {
-        self.usable(holder).is_some_and(|disk| !disk.full) && !self.health_view.on_probation.contains(&holder)
+        self.usable(holder).is_some_and(|disk| !disk.full) && self.health_view.is_trusted(holder)
+    }
+
+    /// Like [`Self::is_sound`], for a slot that the disk has had before.
+    fn may_have_back(&self, holder: Holder) -> bool {
+        self.usable(holder).is_some_and(|disk| !disk.full)
+            && !self.health_view.on_probation.contains(&holder)
+            && !self.health_view.is_kept_from(holder, self.next.prefix)
     }
 
     /// Whether a disk that is on probation would take writes just now. It is then better than an owner that takes none.
@@ -328,7 +343,7 @@ impl Draft<'_> {
             return;
         }
         let to = if gone { new_disk_for(absent_owner, self.health_view, self.layout) } else { Some(absent_owner) };
-        let Some(to) = to.filter(|to| self.is_sound(*to)) else { return };
+        let Some(to) = to.filter(|to| self.may_have_back(*to)) else { return };
         if to == self.next.slots[index].owner {
             self.next.slots[index].absent_owner = None;
         } else if self.last_vacancy(index).admits(to.node) {
@@ -451,7 +466,7 @@ impl Draft<'_> {
         // Any live disk is better than none: even a full one lets the supernode delete and collect.
         let rank = |holder: Holder, disk: &Disk| {
             let full = self.usable(holder)?.full;
-            let doubtful = self.health_view.on_probation.contains(&holder) && Some(holder) != replacement;
+            let doubtful = !self.health_view.is_trusted(holder) && Some(holder) != replacement;
             let stranger = Some(holder) != replacement && !slot.previous_owners.contains(&holder);
             let shunned = shuns_lacking_nodes && self.layout.lacking.contains(&holder.node);
             (!shunned || (holder.node == slot.owner.node && self.may_stay_in_its_node(index, disk))).then_some((
@@ -599,7 +614,7 @@ impl Draft<'_> {
             return;
         }
         let best = candidates.min_by_key(|(index, slot)| {
-            let doubtful = self.health_view.on_probation.contains(&slot.owner);
+            let doubtful = !self.health_view.is_trusted(slot.owner);
             let leaving = self.layout.is_draining(slot.owner);
             let unfit = (
                 unreachable(slot),

@@ -184,7 +184,7 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         let is_done = |holder: &Holder| health_view.is_superseded(supernode, *index, *holder);
         match &slots[*index].previous_owners[..] {
             [] => survey.is_some_and(|survey| !survey.caught_up[*index]),
-            previous_owners => !previous_owners.iter().all(is_done),
+            previous_owners => !previous_owners.iter().all(is_done) && !health_view.is_parked(supernode, *index),
         }
     };
     let contents = contents(supernode, health_view);

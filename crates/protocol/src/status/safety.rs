@@ -37,8 +37,10 @@ fn needs_no_repair(map: &Map, supernode: &Supernode, health_view: &HealthView) -
         Some(survey) => {
             // A term's first survey may begin before its last peers have joined.
             let is_late = |index, slot| has_moves && survey.unjoined.contains(&index) && !health_view.is_behind(slot);
-            let is_whole =
-                |(index, slot)| survey.caught_up[usize::from(index)] || is_moving(slot) || is_late(index, slot);
+            let is_parked = |index: u8| health_view.is_parked(supernode, index.into());
+            let is_whole = |(index, slot)| {
+                survey.caught_up[usize::from(index)] || is_moving(slot) || is_late(index, slot) || is_parked(index)
+            };
             !survey.check_pending && survey.lost_blocks == 0 && (0u8..).zip(&supernode.slots).all(is_whole)
         }
         None => has_moves && !map.loss_suspected && map.failed_reads.is_empty(),

@@ -93,6 +93,7 @@ impl From<Map7> for Map {
             time: map.time,
             erasure: map.erasure,
             absent_since_ms: map.absent_since_ms,
+            sidelined: BTreeMap::new(),
         }
     }
 }
@@ -167,6 +168,7 @@ impl From<Map6> for Map {
             time: added.time.into(),
             erasure: added.erasure,
             absent_since_ms: BTreeMap::new(),
+            sidelined: BTreeMap::new(),
         }
     }
 }

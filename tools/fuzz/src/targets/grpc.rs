@@ -186,6 +186,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 grid: 7,
                 loss_suspected: false,
                 lacks_lists: false,
+                slow_gateways: Vec::new(),
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: 1,

@@ -122,6 +122,7 @@ impl BlockApi for Agreeable {
             placement: Default::default(),
             loss_suspected: false,
             lacks_lists: false,
+            slow_gateways: Vec::new(),
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,

@@ -38,6 +38,9 @@ pub enum Fault {
     SecondRegistry,
     /// Any number of nodes lack space or descriptors for a while.
     Shortage,
+    /// Some nodes or coordinators get a core only now and then.
+    Starvation,
+    SlowRegistry,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -7,7 +7,7 @@ mod handovers;
 mod harm;
 mod registry;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_protocol::SLOTS;
 use gridvault_wire::{Request, peer::Fill};
@@ -83,6 +83,18 @@ impl Nemesis {
                 grid.registry.process.strike(ProcessFault::Freeze);
                 self.pause().await;
                 grid.registry.process.resume();
+            }
+            Fault::SlowRegistry => {
+                grid.registry.set_sync_time(dice.millis(100..=1500));
+                self.pause().await;
+                grid.registry.set_sync_time(Duration::ZERO);
+            }
+            Fault::Starvation => {
+                let names = if dice.chance(0.2) { dice.several(1, grid.coordinators()) } else { self.victims() };
+                let processes = Vec::from_iter(names.iter().map(|name| grid.process(name)));
+                processes.iter().for_each(|process| process.starve(dice.scale(100..=2000)));
+                self.pause().await;
+                processes.iter().for_each(|process| process.starve(0));
             }
             Fault::LostRegistry => self.lose_registry().await,
             Fault::OldRegistry => self.restore_old_registry().await,

@@ -27,6 +27,11 @@ impl SimGrid {
         self.act(|grid| machines.iter().for_each(|name| grid.strike(name, fault)));
     }
 
+    /// These machines get a core only for a moment, up to so many milliseconds apart, until [`Self::calm`].
+    pub fn starve(&self, machines: &[String], milliseconds: u64) {
+        self.act(|grid| machines.iter().for_each(|name| grid.process(name).starve(milliseconds)));
+    }
+
     /// Deletes every file of these nodes, which go on running.
     pub fn empty_disks(&self, nodes: &[String]) {
         self.act(|grid| nodes.iter().flat_map(|it| grid.disks(it)).for_each(|it| it.roll_back(Snapshot::default())));

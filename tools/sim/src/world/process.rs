@@ -14,7 +14,7 @@ use std::{
 use futures::future::BoxFuture;
 use gridvault_platform::{Host, Job, Platform, ProcessUsage};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Direction, Hardware, World,
@@ -23,6 +23,8 @@ use super::{
 
 /// The clock moves only when every task waits, so a task that never does would hang the run.
 const MAX_POLLS_IN_ONE_INSTANT: u32 = 1_000_000;
+
+const STARVED_TURN: Duration = Duration::from_millis(3);
 
 thread_local! {
     static CURRENT: RefCell<Option<Arc<Process>>> = const { RefCell::new(None) };
@@ -49,6 +51,8 @@ pub struct Process {
 #[derive(Default)]
 struct State {
     struck: Option<ProcessFault>,
+    /// While it is starved: for how long, at most, it waits for a core, and when it next gets one.
+    starved: Option<(u64, Instant)>,
     clock_error_ms: i64,
     tasks: BTreeMap<u64, Waker>,
     tasks_started: u64,
@@ -114,6 +118,22 @@ impl Process {
         }
     }
 
+    /// The process runs only in brief turns, which are between half of this many milliseconds apart and all of them. Zero
+    /// ends that.
+    pub fn starve(&self, milliseconds: u64) {
+        self.state.lock().starved = (milliseconds > 0).then(|| (milliseconds, Instant::now()));
+    }
+
+    /// When a starved process may run again, unless that is now.
+    fn next_turn(&self) -> Option<Instant> {
+        let mut state = self.state.lock();
+        let (most, turn) = state.starved.as_mut()?;
+        if Instant::now() > *turn + STARVED_TURN {
+            *turn = Instant::now() + Duration::from_millis(self.world.dice.within(*most / 2..=*most));
+        }
+        Some(*turn).filter(|turn| *turn > Instant::now())
+    }
+
     pub fn clock_error_ms(&self) -> i64 {
         self.state.lock().clock_error_ms
     }
@@ -133,12 +153,17 @@ impl Process {
     /// Runs `task` as part of this process. The result is `None` if the process dies first.
     pub async fn run<T>(self: Arc<Self>, task: impl Future<Output = T>) -> Option<T> {
         let _enrolled = poll_fn(|context| Poll::Ready(Enrolled::new(&self, context.waker()))).await;
-        let mut task = pin!(task);
+        let (mut task, mut until_turn) = (pin!(task), None);
         poll_fn(|context| {
             match self.struck() {
                 Some(ProcessFault::Freeze) => return Poll::Pending,
                 Some(ProcessFault::Kill | ProcessFault::PowerOff) => return Poll::Ready(None),
                 None => self.count_poll(),
+            }
+            if let Some(turn) = self.next_turn()
+                && until_turn.insert(Box::pin(sleep_until(turn))).as_mut().poll(context).is_pending()
+            {
+                return Poll::Pending;
             }
             // tokio runs tasks in the order in which they woke, which real cores do not.
             if self.world.dice.chance(0.1) {

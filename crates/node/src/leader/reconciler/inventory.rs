@@ -10,14 +10,15 @@ use std::{
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS,
+    detector::timeouts::LATE,
     health::Event,
-    map::Supernode,
+    map::{NodeId, Supernode},
     state::State,
     survey::{Finding, Holdings, Inventory, compare, compare_blocks, summarize},
 };
 use gridvault_wire::{
     Fault,
-    peer::{Shard, TakeInventory},
+    peer::{Ping, Shard, TakeInventory},
 };
 
 use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause, tells_of_harm};
@@ -51,10 +52,18 @@ impl Reconciler {
 
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
-        if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
+        let owners_suffice = heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach);
+        if owners_suffice {
             self.reach.handle(Event::Inventory(&findings, holdings));
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
+        // Commits wait for a term's first survey, and whoever has just been replaced is likely to be late with this too.
+        if owners_suffice && self.last_survey().is_none() {
+            let is_absent = |it: &Shard| supernode.slots[usize::from(it.slot)].absent_owner == Some(it.holder);
+            let is_late =
+                join_all(unheard.iter().map(async |it| is_absent(it) && !self.is_prompt(it.holder.node).await)).await;
+            unheard = unheard.into_iter().zip(is_late).filter_map(|(it, is_late)| (!is_late).then_some(it)).collect();
+        }
         if !unheard.is_empty() {
             has_ended |= self.ask_holders(&mut unheard, holdings, supernode, INVENTORY_TIMEOUT).await;
             findings = compare(state, supernode, holdings);
@@ -118,6 +127,10 @@ impl Reconciler {
             }
         }
         has_ended
+    }
+
+    async fn is_prompt(&self, node: NodeId) -> bool {
+        !self.rpc.is_avoided(node) && self.rpc.ask(node, &Ping, self.coordinators.latency().pad(LATE)).await.is_ok()
     }
 
     async fn inventory_of(&self, shard: Shard, timeout: Duration) -> Result<Inventory, Fault> {

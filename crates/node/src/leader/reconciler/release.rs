@@ -4,13 +4,17 @@
 //! (`peer/sweep.rs`), and the reconciler prompts a sweep when it sees files that are no longer needed. The rules
 //! themselves are in `protocol/release.rs`.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS, invariant,
     manifest::ContainerId,
-    map::{Holder, Mount, Slot, Supernode},
+    map::{Holder, Map, Mount, Slot, Supernode},
     release::{HeldFile, ReleaseDecision, Releaser},
     report::{Spread, Survey},
     state::State,
@@ -166,10 +170,17 @@ impl Reconciler {
             let previous_owner =
                 slot.previous_owners.iter().find(|(holder, _)| *holder == shard.holder).map(|(_, inventory)| inventory);
             let inventory = if shard.is_owners(supernode) { slot.answering() } else { previous_owner };
-            let Some(inventory) = inventory else { continue };
+            // A sidelined disk stays a holder for hours, so an erasure waits for it as for an owner.
+            let is_erasing =
+                |map: Arc<Map>| map.is_erasing() && !map.loss_suspected && map.sidelined.contains_key(&shard.holder);
+            let is_erasing = self.map.current().is_ok_and(is_erasing);
+            let Some(inventory) = inventory else {
+                unswept |= is_erasing;
+                continue;
+            };
             let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
-            unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
+            unswept |= (shard.is_owners(supernode) || is_erasing) && spare.iter().any(|(_, held)| !held.shared);
             let is_redundant = |id: &ContainerId| self.redundant.lock().0.contains(&(shard.holder, *id, shard.slot));
             if !spare.is_empty() || inventory.containers.keys().any(is_redundant) {
                 sweeps.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), RETRY_PAUSE).await });

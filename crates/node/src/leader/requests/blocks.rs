@@ -60,12 +60,14 @@ impl Leader {
     }
 
     /// If the client will write whatever is missing, other clients that soon ask for the same block are
-    /// told to expect it, so that it is uploaded only once.
+    /// told to expect it, so that it is uploaded only once. While a peer is late, new blocks had better go elsewhere.
     pub async fn announce(&self, Announce { query, will_write }: Announce) -> Result<Vec<Answer>, Fault> {
         let (domain, addresses) = (query.domain, query.addresses.clone());
         let receipts = self.query(query).await?;
+        let is_late = self.chain.peers.has_a_straggler();
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
+            None if is_late => Answer::Stalled,
             None if self.expected.look_up(domain, address, will_write) => Answer::Expected,
             None => Answer::Missing,
         };

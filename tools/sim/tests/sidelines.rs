@@ -1,0 +1,183 @@
+//! A slow disk, or a node on a starved machine, leaves the write path at once, stays out, and returns a slot at a time.
+
+use std::time::Duration;
+
+use gridvault_api::{AdminCommand, Answer, Health, NewBlock, QueryIntent};
+use gridvault_block::{Block, Compressed, Salt};
+use gridvault_sim::{DiskFault, Hardware, ProcessFault, Shape, SimGrid, Writers};
+
+use crate::overload::machines::{is_served, slots_of};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Waits out all but the last `left` minutes of the hour for which a disk is sidelined.
+pub fn wait_out_the_hour(grid: &SimGrid, left: u32) {
+    (left..60).for_each(|_| grid.wait(MINUTE));
+}
+
+fn terms(grid: &SimGrid) -> u64 {
+    grid.map().supernodes.values().map(|supernode| supernode.term.0).sum()
+}
+
+/// Also returns that node. Its disk has been sidelined, and is well again.
+fn grid_with_a_sidelined_disk(slots_per_node: u32) -> (SimGrid, Vec<String>) {
+    let mut shape = Shape::default();
+    (shape.settings.slots_per_node, shape.settings.rebuild_after) = (slots_per_node, MINUTE);
+    let grid = SimGrid::new(3, shape);
+    grid.back_up("monday", &grid.data(60_000));
+    let node = grid.peers()[5..6].to_vec();
+    grid.inject_disk_fault(&node, DiskFault::Sluggish(300));
+    for number in 0.. {
+        if slots_of(&grid, &node[0]).is_empty() {
+            break;
+        }
+        grid.back_up(&format!("night {number}"), &grid.data(20_000));
+    }
+    grid.calm();
+    grid.back_up("tuesday", &grid.data(60_000));
+    grid.settle();
+    assert_eq!(grid.map().sidelined.len(), 1);
+    (grid, node)
+}
+
+#[test]
+fn starved_nodes_lose_each_slot_once_and_at_once_and_the_grid_settles_without_them() {
+    for (seed, turns_ms) in [(1, 300), (2, 600), (3, 1500)] {
+        let grid = SimGrid::new(seed, Shape { nodes: 24, ..Shape::to_scale(Hardware::HARD_DISK) });
+        let running = grid.begin_load(&[Writers { count: 24, bytes_each: 256 << 10, reading_time: 40 * SECOND }]);
+        grid.wait(10 * SECOND);
+        let starved = grid.peers()[..2].to_vec();
+        let slots = || starved.iter().map(|node| slots_of(&grid, node).len()).sum::<usize>();
+        let (at_first, case) = (slots(), format!("with turns {turns_ms} ms apart"));
+        grid.starve(&starved, turns_ms);
+        grid.wait(4 * SECOND);
+        assert_eq!(slots(), 0, "{case}");
+
+        let measured = grid.finish(running);
+        assert!(is_served(&measured) && measured.terms_ended as usize <= at_first, "{case}: {measured}");
+        assert!(measured.slowest_small_backup() < 6 * SECOND, "{case}: {measured}");
+        let ended = terms(&grid);
+        (0..5).for_each(|_| grid.wait(MINUTE));
+        assert_eq!((slots(), terms(&grid)), (0, ended), "{case}");
+        // One that is seconds late is rightly called down now and then.
+        if turns_ms < 1000 {
+            grid.settle();
+        }
+    }
+}
+
+#[test]
+fn a_sidelined_disk_keeps_its_fragments_and_they_count() {
+    let (grid, node) = grid_with_a_sidelined_disk(0);
+    let held = grid.bytes_of(&node[0], "container");
+    (0..10).for_each(|_| grid.wait(MINUTE));
+    let status = grid.status();
+    assert!(status.settled && status.health == Health::Healthy && status.margin.nodes == 3, "{status:?}");
+    assert!(held > 0 && grid.bytes_of(&node[0], "container") == held);
+    assert!(grid.map().slots().any(|slot| slot.absent_owner.is_some()), "its slot has been rebuilt");
+    grid.destroy(&grid.peers()[1..4]);
+    assert!(grid.restore("monday").is_ok() && grid.restore("tuesday").is_ok());
+}
+
+#[test]
+fn a_sidelined_disk_gets_one_slot_after_an_hour_and_then_twice_as_many_every_ten_minutes() {
+    let (grid, node) = grid_with_a_sidelined_disk(8);
+    let owed = grid.map().slots().filter(|slot| slot.absent_owner.is_some()).count();
+    wait_out_the_hour(&grid, 5);
+    // The map has it, so a new coordinator neither cuts the hour short nor begins it again.
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.revive(&grid.coordinators());
+    assert!(owed > 4);
+    for expected in [0, 1, 2, 4, owed.min(8), owed] {
+        assert_eq!(slots_of(&grid, &node[0]).len(), expected);
+        grid.back_up(&format!("with {expected}"), &grid.data(60_000));
+        (0..10).for_each(|_| grid.wait(MINUTE));
+    }
+    assert!(grid.map().sidelined.is_empty() && grid.settle().nodes.iter().all(|it| it.slow_folders.is_empty()));
+}
+
+#[test]
+fn a_disk_that_is_slow_again_on_its_first_slot_is_sidelined_for_another_hour() {
+    let (grid, node) = grid_with_a_sidelined_disk(0);
+    for _ in 0..2 {
+        wait_out_the_hour(&grid, 2);
+        assert!(!grid.peers().contains(&node[0]));
+        grid.wait_for_map(|_| grid.peers().contains(&node[0]));
+        grid.inject_disk_fault(&node, DiskFault::Sluggish(300));
+        let is_replaced = |_| {
+            grid.back_up("wednesday", &grid.data(2000));
+            !grid.peers().contains(&node[0])
+        };
+        assert!((0..12).any(is_replaced));
+    }
+}
+
+#[test]
+fn a_restart_ends_the_hour() {
+    let (grid, node) = grid_with_a_sidelined_disk(0);
+    grid.strike(&node, ProcessFault::Kill);
+    grid.revive(&node);
+    grid.wait(10 * SECOND);
+    assert!(grid.peers().contains(&node[0]) && grid.map().sidelined.is_empty());
+}
+
+#[test]
+fn a_node_that_freezes_twice_is_sidelined_and_one_that_freezes_once_is_not() {
+    let grid = SimGrid::new(4, Shape::default());
+    let node = grid.peers()[5..6].to_vec();
+    for is_back in [true, false] {
+        grid.strike(&node, ProcessFault::Freeze);
+        grid.wait(5 * SECOND);
+        grid.calm();
+        grid.wait(MINUTE);
+        assert_eq!(grid.peers().contains(&node[0]), is_back);
+    }
+}
+
+#[test]
+fn a_parked_slot_is_rebuilt_if_either_of_its_disks_is_lost_or_its_node_is_drained() {
+    for harm in ["the holder dies", "the stand-in dies", "the holder is drained"] {
+        let (grid, node) = grid_with_a_sidelined_disk(0);
+        let map = grid.map();
+        let stand_in = map.slots().find(|slot| slot.absent_owner.is_some()).unwrap().owner.node;
+        match harm {
+            "the holder dies" => grid.destroy(&node),
+            "the stand-in dies" => grid.destroy(std::slice::from_ref(&map.nodes[&stand_in].info.name)),
+            _ => drop(grid.carry_out(AdminCommand::Drain { node: node[0].clone() })),
+        }
+        grid.wait(2 * MINUTE);
+        assert_eq!(grid.settle().margin.nodes, 3, "{harm}");
+        assert!(grid.map().slots().all(|slot| slot.previous_owners.is_empty()), "{harm}");
+    }
+}
+
+#[test]
+fn a_grid_grows_splits_and_collects_while_a_disk_is_sidelined() {
+    let (grid, node) = grid_with_a_sidelined_disk(8);
+    let supernodes = grid.map().supernodes.len();
+    (0..12).for_each(|_| grid.add_node());
+    grid.wait(10 * SECOND);
+    let status = grid.settle();
+    assert!(status.nodes.iter().all(|it| (it.slots == 0) == (it.name == node[0])), "{:?}", status.nodes);
+    assert!(grid.map().supernodes.len() > supernodes);
+    grid.delete("tuesday");
+    grid.collect();
+    assert!(grid.restore("monday").is_ok());
+}
+
+#[test]
+fn new_blocks_are_sent_round_a_supernode_whose_peer_is_late_before_that_is_replaced() {
+    let grid = SimGrid::new(5, Shape::default());
+    let (peers, term, data) = (grid.peers(), grid.supernode().term, grid.data(900));
+    let [address, new] = [data.clone(), grid.data(900)].map(|data| Block::leaf(data).address(Salt::default()));
+    let ask = || grid.call(&peers[1], async |gateway| gateway.query(vec![new], QueryIntent::Probe).await);
+    assert_eq!(ask(), Ok(vec![Answer::Missing]));
+    grid.inject_disk_fault(&peers[5..6], DiskFault::Stalled);
+    let block = NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data) };
+    let write = grid.begin_write_at(&peers[2], vec![block]);
+    grid.wait(SECOND);
+    assert_eq!((ask(), grid.supernode().term), (Ok(vec![Answer::Stalled]), term));
+    grid.finish(write).unwrap();
+    assert_eq!(ask(), Ok(vec![Answer::Missing]));
+}
