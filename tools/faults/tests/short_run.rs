@@ -9,6 +9,12 @@ fn a_real_grid_keeps_its_promises_under_load_and_faults() {
     let checker = Path::new(env!("CARGO_BIN_EXE_gridvault-faults"));
     let mut build = Command::new(env!("CARGO"));
     build.args(["build", "--quiet", "--workspace", "--test", "grid"]);
+    // Cargo sets these for a test. A dependency's build script watches them, and all would be built anew.
+    let is_set_for_tests =
+        |name: &String| ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"].iter().any(|it| name.starts_with(it));
+    for name in std::env::vars().map(|(name, _)| name).filter(is_set_for_tests) {
+        build.env_remove(name);
+    }
     let profile = checker.parent().and_then(Path::file_name).unwrap();
     if profile != "debug" {
         build.arg("--profile").arg(profile);
