@@ -29,3 +29,35 @@ To raise a task's urgency after a minute of waiting was rejected: it would defer
 | Each lookup of children read the log's new end to index it, and then the batch again | The first read serves the lookup, and the end is read only if something is still unfound |
 | `gc` wrote a whole checkpoint whenever the log had grown by a sixteenth, so after every few rewrites. Twelve peers read each back. | It waits until no rewrite is left |
 | A repair fetched half a MiB from each of nine disks at a step: 8 ms of seeking for 3.5 of reading | 2 MiB |
+
+## What was measured
+
+Trials, one run each, on 11 cores of a busy machine: `timetable --nodes 24 --disk 512 --clients 48 --size 512 --seconds 60 --seed 1`, with no node starved and
+no restore at the end. The second and third had the first, smaller shares. **No trial met the marks, and the present shares were not run in one.**
+
+| | 1fa3cd80 | With these changes | And the journal's ([3801](3801-the-journal-overwrites-its-old-segments.md)) |
+|---|--:|--:|--:|
+| Bytes done, % | 58 | 63 | 75 |
+| Worst 10 s, % | 7 | 16 | 32 |
+| Longest stall, s | 23 | 16 | 32 |
+| Settled after, s | 3 | 25 | 23 |
+| Arm seconds a GB: in the night, and after it | 29.3, 5.8 | 20.5, 8.4 | 12.8, 6.6 |
+| … reading containers; MB a seek | 5.5; 0.56 | 2.6; 0.83 | 1.6; 0.78 |
+| … reading logs | 1.8 | 0.8 | 0.7 |
+| … reading checkpoints | 1.0 | 0.1 | under 0.05 |
+| The fullest disk, at most, % | 88 | 79 | 82 |
+
+The changes were not run one by one. Each has its own counter, though. While only rounds ran, reads of logs fell from 14 to 18 seeks a second on each disk to 4 to 6.
+The seeks for containers show the larger step. The night's total for containers and checkpoints also fell because work was put off.
+
+Beside the outside check's clients, with syncs of 12 ms, the present shares drain a node in 23 s, rebuild one in 55 s, and collect in 126 s. Without this budget the drain took 25 s
+and the collection 58 s. One run each, on a busy machine.
+
+## What is left
+
+- **Small disks fill before the arms do.** The third trial held the full rate for 30 s, and fell once its fullest disks passed 75%. Compaction then had no budget at all, and
+  some disks seem to have refused backups: 3.6% was sent, where 3.0% is usual. The journal's two segments had added several points. The full `timetable` may meet the same.
+- A disk's journal counts towards its being full, although the reserve is meant to hold it ([3832](3832-what-a-disks-reserve-has-to-hold.md)).
+- Moves get only a sixteenth even when disks are nearly full, and the next moves wait for them.
+- A container's file is still read in one piece, and its draft is synced after each piece.
+- The rule has unit tests, and no scenario. `full` has not been run since the reserve shrank.
