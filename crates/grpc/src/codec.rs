@@ -75,7 +75,8 @@ fn has_too_many_entries<In: 'static>(message: &[u8]) -> Result<bool, DecodeError
         _ => &[],
     };
     let inner = nested.iter().map(|path| entries_at(message, path)).sum::<Result<usize, _>>()?;
-    Ok(entries_at(message, &[])? > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 64)
+    // A child weighs 96 bytes, and a block has two other entries.
+    Ok(entries_at(message, &[])? > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 96 + 2 * MAX_ADDRESSES)
 }
 
 /// Counts the entries of the messages to which a path of field numbers leads.
