@@ -442,16 +442,22 @@ async fn a_client_of_another_version_is_told_which_is_served() {
 
 #[tokio::test]
 async fn too_many_writes_wait_and_hold_up_nothing_else() {
+    // A connection's share is 32 MiB.
+    only_so_many_writes_begin(8, heaviest_write()[..2].to_vec()).await;
+    only_so_many_writes_begin(4, heaviest_write()).await;
+}
+
+async fn only_so_many_writes_begin(count: usize, write: Vec<NewBlock>) {
     let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
     let (endpoint, _) = serve(&mirror).await;
-    let (greedy, modest, write) = (remote(&endpoint), remote(&endpoint), heaviest_write());
+    let (greedy, modest) = (remote(&endpoint), remote(&endpoint));
     let meanwhile = async {
-        writes_reach(&mirror, 8).await;
+        writes_reach(&mirror, count).await;
         greedy.hello().await.unwrap();
         let release = async {
-            writes_reach(&mirror, 9).await;
+            writes_reach(&mirror, count + 1).await;
             greedy.hello().await.unwrap();
-            assert_eq!(mirror.writes.load(SeqCst), 9);
+            assert_eq!(mirror.writes.load(SeqCst), count + 1);
             mirror.writes_held.send_replace(false);
         };
         tokio::join!(modest.write(write.clone(), Pace::Bulk), release).0.unwrap();
