@@ -9,7 +9,11 @@ each batch, wave and write. CPU is in s/GB, client and grid.
 
 With a window of 96 MiB in place of 36, a write took 106 ms in place of 33, and the rate rose only from 602 to 631 MB/s. So a queue had grown in front
 of something serial. A profile by thread showed it: the gateway's one network thread, which opens and seals every byte. A node of a local grid has
-only one, and on any node a connection is one task. The cure is to send a bundle to its leader's node.
+only one, and on any node a connection is one task. The cure should be to send a bundle to its leader's node.
+
+**That was not enough.** With those shortcuts and writes of 8 MiB, new data took 10.7 CPU s/GB against 12.6 for 9d180e52, but ran at 473 MB/s against 403, in two
+runs on a very busy machine. A window of 60 MiB with waves of the same size gave 457 and took 180 MiB, so it was not kept. With 84 MiB and two threads for the connections
+it was 493, at 9.0 CPU s/GB and 202 MiB. The stages before the writer were idle most of the time. What is serial now was not found.
 
 ## A later night: a wait at the end, the scan, and a lock
 
