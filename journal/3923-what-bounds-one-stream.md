@@ -13,7 +13,8 @@ only one, and on any node a connection is one task. The cure should be to send a
 
 **That was not enough.** With those shortcuts and writes of 8 MiB, new data took 10.7 CPU s/GB against 12.6 for 9d180e52, but ran at 473 MB/s against 403, in two
 runs on a very busy machine. A window of 60 MiB with waves of the same size gave 457 and took 180 MiB, so it was not kept. With 84 MiB and two threads for the connections
-it was 493, at 9.0 CPU s/GB and 202 MiB. The stages before the writer were idle most of the time. What is serial now was not found.
+it was 493, at 9.0 CPU s/GB and 202 MiB. The stages before the writer were idle most of the time. The likely bound is the writer's 28 MiB for compressed
+blocks, which now holds only four writes. The switch that was to raise it turned out not to be in that build, so this is untested.
 
 ## A later night: a wait at the end, the scan, and a lock
 
