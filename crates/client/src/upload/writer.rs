@@ -106,14 +106,14 @@ impl<'a> Writer<'a> {
             pace,
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             link_turns: Semaphore::new(CALLS_AT_ONCE),
-            data_in_a_write: AtomicU64::new(2 * session.client.options.write_bytes as u64),
+            data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
             written_bytes: Counter::default(),
             shortcuts: Shortcuts::default(),
             watched: Arc::default(),
         }
     }
 
-    /// How much data fills a write, if it compresses as the last leaves did, or at first by half.
+    /// How much data fills about two thirds of a write, if it compresses as the last leaves did.
     pub fn data_in_a_write(&self) -> u64 {
         self.data_in_a_write.load(Relaxed)
     }
@@ -144,8 +144,8 @@ impl<'a> Writer<'a> {
     async fn compress_and_write(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
         let bases = Vec::from_iter(leaves.iter_mut().map(|leaf| std::mem::take(&mut leaf.bases)));
         let uncompressed_bytes = data_bytes(&leaves) as u64;
-        // A little less, since a bundle that just misses would take two writes.
-        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
+        // A wave that is one write keeps only one leader at work, and a bundle that just misses would take two.
+        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 32 * 22) as u64;
         // If they compress less than the last did, it is only the window that bounds the rest.
         let expected_bytes = uncompressed_bytes.min(uncompressed_bytes * room / self.data_in_a_write().max(1));
         let _memory = self.compressed_memory.acquire_many((expected_bytes as usize / PERMIT_BYTES) as u32).await;

@@ -56,11 +56,12 @@ fn r1_no_pointer_block_is_a_hit_over_a_leaf_that_was_never_acknowledged() {
     let (peers, child) = (grid.peers(), new_leaf(&grid));
     let (parent, term) = (above(&grid, &child), grid.supernode().term);
     grid.hold(Leg::Request, |_, append: Append| append.fragments.is_some() && append.shard.slot > 3);
-    drop(grid.begin_write_at(&peers[0], vec![child.clone(), parent.clone()]));
+    let writing = grid.begin_write_at(&peers[1], vec![child.clone(), parent.clone()]);
     grid.wait(Duration::from_millis(100));
     grid.strike(&peers[..1], ProcessFault::Kill);
     grid.wait_for_map(|map| map.supernodes.values().all(|it| it.term > term));
     grid.let_go();
+    assert!(matches!(grid.finish(writing), Err(Error::Invalid(_))));
     grid.wait(Duration::from_secs(60));
     assert!(!is_offered(&grid, &peers[1], child.address));
     assert!(!is_offered(&grid, &peers[1], parent.address));

@@ -267,7 +267,9 @@ impl<'a> Homes<'a> {
         // Nobody else cuts a private stream, so its bundles can be as few and as large as writes allow.
         let total: u64 = leaves.iter().map(|leaf| leaf.bytes).sum();
         let segment = self.chunking().mean_segment_bytes();
-        let most = self.upload.writer.data_in_a_write().clamp(segment / 2, SEGMENTS_IN_BUNDLE * segment);
+        // A wave with deltas spans much of the stream, so it is the disks' syncs that count, and not the leaders' cores.
+        let most = (self.upload.writer.data_in_a_write() * if self.has_deltas { 2 } else { 1 })
+            .clamp(segment / 2, SEGMENTS_IN_BUNDLE * segment);
         let enough = total.div_ceil(total.div_ceil(most).max(1));
         let (mut bundles, mut start, mut bytes) = (Vec::new(), 0, 0);
         for (end, leaf) in (1..).zip(leaves) {
