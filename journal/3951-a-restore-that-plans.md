@@ -23,7 +23,7 @@ the local bytes are now sealed again, which gives the same block.
 
 **A wrong result, found by an outside check:** the plan believed the page cache. After a write-back has failed its pages count as clean, so
 the second run found all "there" and exited 0, with other bytes on the drive. So did a device that had been written behind its cache. The
-plan now syncs, drops the cache, and distrusts what `mincore` still finds. `O_DIRECT` would see the drive too, but it leaves the stale pages
+plan now drops the cache, syncs and drops again if `mincore` still finds pages, and distrusts those that stay. `O_DIRECT` would see the drive too, but it leaves the stale pages
 for the next reader, and for the partial pages at the ends of each range that is written.
 
 ## Measured

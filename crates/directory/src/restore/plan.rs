@@ -137,12 +137,21 @@ impl<'a> Planner<'a> {
         let cursor = || Cursor::new(&self.target.top);
         let look = |cursor: &mut Cursor, it: &mut Wanted| it.there = self.watch(it.index, || self.look(cursor, it));
         self.threads.install(|| files.par_iter_mut().for_each_init(cursor, look));
-        if files.iter().all(|it| it.there.is_none()) {
-            return Ok(files);
+        let stays_cached = |cursor: &mut Cursor, it: &Wanted| self.uncache(cursor, it).contains(&false);
+        let cached = files.par_iter_mut().map_init(cursor, |cursor, it| stays_cached(cursor, it).then_some(it));
+        let mut cached: Vec<_> = self.threads.install(|| cached.flatten_iter().collect());
+        if !cached.is_empty() {
+            // Dirty pages cannot be dropped. What is still cached after a sync is not compared.
+            self.target.sync()?;
+            let forget = |cursor: &mut Cursor, it: &mut &mut Wanted| {
+                let [is_old_uncached, is_draft_uncached] = self.uncache(cursor, it);
+                if let Some(there) = &mut it.there {
+                    there.old = there.old.filter(|_| is_old_uncached);
+                    there.has_draft &= is_draft_uncached;
+                }
+            };
+            self.threads.install(|| cached.par_iter_mut().for_each_init(cursor, forget));
         }
-        self.target.sync()?;
-        let uncache = |cursor: &mut Cursor, it: &mut Wanted| self.watch(it.index, || self.uncache(cursor, it));
-        self.threads.install(|| files.par_iter_mut().filter(|it| it.there.is_some()).for_each_init(cursor, uncache));
         match self.compare(&mut files) {
             // What is there may make up for a loss. The download tells whether it does.
             Ok(()) | Err(gridvault_client::Error::Broken(_)) => {}
@@ -170,18 +179,14 @@ impl<'a> Planner<'a> {
         (has_draft || old.is_some()).then(|| there().into())
     }
 
-    /// Forgets of a file whose cache cannot be dropped.
-    fn uncache(&self, cursor: &mut Cursor, wanted: &mut Wanted) {
-        let [has_old, has_draft] = [Source::Old, Source::Draft].map(|source| {
-            let directory = wanted.has(source).then(|| self.target.locate(cursor, wanted.index).ok()).flatten();
-            let file = directory.and_then(|(directory, _)| self.open(directory, wanted, source));
-            let is_uncached =
-                |file: fs::File| file.metadata().is_ok_and(|about| drop_cache(&file, false, 0..about.len()).is_empty());
-            file.map(fs::File::from).is_some_and(is_uncached)
-        });
-        if let Some(there) = &mut wanted.there {
-            (there.old, there.has_draft) = (there.old.filter(|_| has_old), has_draft);
-        }
+    /// Drops the cache of the old file and of the draft. Returns for each whether nothing of it is left there.
+    fn uncache(&self, cursor: &mut Cursor, wanted: &Wanted) -> [bool; 2] {
+        let mut uncache = |source| {
+            let file = fs::File::from(self.open(self.target.locate(cursor, wanted.index).ok()?.0, wanted, source)?);
+            Some(drop_cache(&file, false, 0..file.metadata().ok()?.len()).is_empty())
+        };
+        [Source::Old, Source::Draft]
+            .map(|source| !wanted.has(source) || self.watch(wanted.index, || uncache(source)) == Some(true))
     }
 
     fn compare(&self, files: &mut [Wanted]) -> gridvault_client::Result<()> {
