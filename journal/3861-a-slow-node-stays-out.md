@@ -15,7 +15,7 @@ No test tells when a starved machine is well, except real writes. So the grid no
 | Who remembers? | The map, in `sidelined` | The coordinator's memory: each new coordinator would hand all slots back, and gateways need it for the status. |
 | How does it return? | After an hour one slot, and twice as many after each ten good minutes. The map names the last supernode that may have it back. | A count of slots: all its supernodes would see room for one, and begin to hand over at once. A list of supernodes would be in every delta of the map. |
 | Its data? | It stays a holder, and the slot is *parked*: not rebuilt, and no obstacle to `healthy`, `settled`, moves or splits. | A rebuild after `rebuild_after` copies 16 TB from the slowest machine, because its neighbours were busy. |
-| More than a tenth, or too little room? | Those go through the same steps 60 times as fast. | Putting up with them: one stuck disk stops all writes. The old probation: it needs the test writes. |
+| More than a tenth, too little room, or fewer than 12 other nodes? | Those go through the same steps 60 times as fast. | Putting up with them: one stuck disk stops all writes. The old probation: it needs the test writes. |
 
 **Parking is the exception, and anything else ends it.** If a slot has a third holder, a container that neither disk has, a
 node that drains, or blocks to convert, it is rebuilt at once. If the holder is down, hangs or is slow to read, it is rebuilt after
@@ -48,6 +48,10 @@ verdict, but on a client's own full link a new connection always wins. Reads and
 - That nobody else waits for a parked slot. A disk that had left it earlier deletes its files only once the owner has everything,
   so a run of the outside check never settled. Such a slot is now rebuilt.
 - That `gridvault inspect` counts previous owners. It called the blocks of parked slots short, and now counts sidelined holders.
+- That the grid can always do without a tenth. A drain that needed the sidelined node as its twelfth waited for the hour. CI found it.
+- That a late heartbeat makes a sample. A node that was always later than the heartbeats' interval made one in all.
+- That a node found down stays down while its term is fenced. A starved one answered again, kept its slot, and cost a second term.
+- That a tenth of any grid can be found at once. Twelve of 120 count as a general stall, whose verdicts are rationed. That test is ignored as a known issue, and one with 6 of 100 runs.
 
 ## The tests that demanded a quick return
 

@@ -159,6 +159,11 @@ impl Failover {
         let works = |slot: &Slot| health_view.serves(slot) && !health_view.cut_off.contains(&slot.owner.node);
         let can_wait =
             !cause.slow.is_empty() && !complaint && self.stage == Stage::Running && supernode.slots.iter().all(works);
+        // A node that is starved may answer again during the fencing, and the term would then have ended in vain.
+        let is_down = |(_, slot): &(u8, &Slot)| slot.mount.is_some() && !health_view.is_up(slot.owner.node);
+        let replaced =
+            (0..).zip(&supernode.slots).filter(|(at, slot)| next.slots[usize::from(*at)].owner != slot.owner);
+        cause.slow.extend(replaced.filter(is_down).map(|(at, _)| at));
         Some(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over, can_wait })
     }
 

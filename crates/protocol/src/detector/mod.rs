@@ -95,7 +95,8 @@ pub struct Detector {
 struct Node {
     /// When the first heartbeat since the last answer was sent.
     awaited_since: Option<Duration>,
-    answered: Option<Duration>,
+    /// When the last answer came that made a sample.
+    sampled: Option<Duration>,
     refusals: u32,
     /// Some other process has answered the last heartbeat. Pings do not say who answers, so they prove nothing then.
     is_supplanted: bool,
@@ -145,15 +146,16 @@ impl Detector {
         let pinged = report.pinged.iter().map(since_found).collect();
         let node = self.nodes.entry(id).or_default();
         // One pause delays all the heartbeats that are sent during it, and makes one sample.
-        if node.answered.is_none_or(|answered| answered <= sent) {
+        if node.sampled.is_none_or(|sampled| sampled <= sent) {
             let worked = Duration::from_millis(report.usage.cpu_ms.saturating_sub(node.cpu_ms));
             node.round_trips.push(now.saturating_sub(sent));
             node.idle_delays.push(now.saturating_sub(sent).saturating_sub(worked));
+            (node.sampled, node.cpu_ms) = (Some(now), report.usage.cpu_ms);
         }
         let has_returned = node.down_since.take().is_some();
-        (node.awaited_since, node.answered, node.refusals) = (None, Some(now), 0);
+        (node.awaited_since, node.refusals) = (None, 0);
         node.is_supplanted = false;
-        (node.cpu_ms, node.pinged) = (report.usage.cpu_ms, pinged);
+        node.pinged = pinged;
         let is_remounted = |disk: &&DiskReport| {
             self.disks.entry(Holder { node: id, disk: disk.id }).or_default().note_mount(disk.mount, has_returned, now)
         };

@@ -101,11 +101,14 @@ impl Detector {
         let (service, commit) = (median(|disk, _| disk.mean), median(|disk, _| disk.commit));
         let wait = median(|disk, _| disk.delay.max(disk.stalled_for));
         let heartbeat = median(|_, node| node.idle_delays.mean());
+        // The mean is slow to rise when all nodes turn late at once.
+        let usual_worst = median(|_, node| node.idle_delays.max());
+        let allowed =
+            (self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat).max(2 * SLOW_FACTOR * usual_worst);
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
         let mut slowness = Slowness::default();
         for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
-            let allowed = self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat;
             let is_late = node.idle_delays.newest_first().take(LATEST_HEARTBEATS).any(|delay| delay > allowed);
             slowness.late.extend(is_late.then_some(holder));
             if is_starved(node, allowed, now) {

@@ -7,12 +7,16 @@
 //!
 //! It keeps its fragments, and they count, so its slots are not rebuilt: see [`HealthView::is_parked`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::{HealthView, layout::FULL_ENOUGH};
 use crate::{
+    SLOTS,
     map::{Holder, Map, Mount},
     prefix::Prefix,
 };
@@ -57,7 +61,7 @@ pub fn review_sidelines(map: &mut Map, health_view: &HealthView, now_ms: u64) {
             None => {}
         }
     }
-    let spared = those_to_spare(&sidelined, health_view);
+    let spared = those_to_spare(map, &sidelined, health_view);
     sidelined.retain(|holder, sideline| {
         let step = if sideline.back_through.is_none() { SIDELINED_FOR } else { RETURN_STEP };
         let step = if spared.contains(holder) || health_view.disk(*holder).is_none() { step } else { step / HURRY };
@@ -79,8 +83,8 @@ fn next_step(map: &Map, holder: Holder, sideline: &Sideline) -> Option<Prefix> {
 }
 
 /// At most a tenth of the disks, rounded up. In time compaction moves all that they hold to their stand-ins, so the other
-/// disks must have room for that.
-fn those_to_spare(sidelined: &BTreeMap<Holder, Sideline>, health_view: &HealthView) -> Vec<Holder> {
+/// disks must have room for that. And 12 other nodes must be left, or a drain would wait for the hour to end.
+fn those_to_spare(map: &Map, sidelined: &BTreeMap<Holder, Sideline>, health_view: &HealthView) -> Vec<Holder> {
     let disks = || health_view.working_disks().map(|(_, disk)| disk).take_while(|_| !sidelined.is_empty());
     let used: f64 = disks().map(|disk| disk.used_bytes as f64).sum();
     let mut room: f64 = disks().map(|disk| disk.limit_bytes as f64).sum();
@@ -88,6 +92,12 @@ fn those_to_spare(sidelined: &BTreeMap<Holder, Sideline>, health_view: &HealthVi
         room -= *limit as f64;
         used <= FULL_ENOUGH * room
     };
+    let nodes =
+        BTreeSet::from_iter(health_view.working_disks().map(|(it, _)| it.node).take_while(|_| !sidelined.is_empty()));
+    let spare_nodes = nodes.into_iter().filter(|node| map.is_active(*node)).count().saturating_sub(SLOTS);
     let up = sidelined.keys().filter_map(|holder| Some((*holder, health_view.disk(*holder)?.limit_bytes)));
-    up.take(disks().count().div_ceil(10)).take_while(has_room_without).map(|(holder, _)| holder).collect()
+    up.take(disks().count().div_ceil(10).min(spare_nodes))
+        .take_while(has_room_without)
+        .map(|(holder, _)| holder)
+        .collect()
 }
