@@ -21,9 +21,13 @@ const A_WHILE: Duration = Duration::from_secs(2);
 
 /// With one spare node, and one backup of one block.
 fn thirteen() -> (SimGrid, Root) {
+    thirteen_from(7)
+}
+
+fn thirteen_from(seed: u64) -> (SimGrid, Root) {
     let mut shape = Shape { nodes: 13, ..Shape::default() };
     (shape.settings.rebuild_after, shape.settings.split_at_bytes) = (Duration::from_secs(1), 16 << 10);
-    let grid = SimGrid::new(7, shape);
+    let grid = SimGrid::new(seed, shape);
     let root = grid.back_up("monday", &grid.data(100));
     (grid, root)
 }
@@ -179,7 +183,13 @@ fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended(
 
 #[test]
 fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
-    let (grid, root) = thirteen();
+    let races = (7..11).filter(|seed| kill_during_rewrites(*seed)).count();
+    assert!(races >= 2, "only {races} of the kills have met a rewrite");
+}
+
+/// Returns whether the kill has met a rewrite. A move may end a child's term, and so its rewrite, just before.
+fn kill_during_rewrites(seed: u64) -> bool {
+    let (grid, root) = thirteen_from(seed);
     grid.hold(Leg::Reply, |_, _: Fill| true);
     split(&grid);
     // The children's first moves end their terms, and with those the rewrites that are being held.
@@ -195,9 +205,10 @@ fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
     grid.wait(A_WHILE);
     grid.let_go();
     grid.wait(A_WHILE);
-    grid.assert_reached("a kill during a rewrite");
+    let has_raced = grid.has_reached("a kill during a rewrite");
     assert_eq!(grid.settle().blocks, 1);
     assert_eq!(grid.read(&root), Ok(()));
+    has_raced
 }
 
 #[test]
