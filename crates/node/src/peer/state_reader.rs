@@ -211,6 +211,8 @@ impl StateReader {
         let (replica, run) = (self.replicas.get(shard.prefix)?, self.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
         let workspace = self.workspace();
+        let thorough =
+            thorough || log.base.as_ref().is_some_and(|base| self.store.must_merge_runs(base.weight().bytes));
         let mut delta = Delta::new(workspace.clone());
         let begin = move |log: &Log, volume: &Volume| {
             let mut scanned = Ok(());

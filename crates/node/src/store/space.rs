@@ -171,6 +171,12 @@ impl Store {
         (self.capacity_bytes / 64).max(free / 8)
     }
 
+    /// Whether a checkpoint of so many `bytes` should be written anew, and not get another run. What that run supersedes
+    /// would count three times against a disk that is nearly full, and could keep it full for good.
+    pub fn must_merge_runs(&self, bytes: u64) -> bool {
+        self.bytes_until_full() < Some(2 * bytes) && self.volume.free_bytes_beyond(LEFT_BY_CHECKPOINTS) > 2 * bytes
+    }
+
     /// How many bytes batches may take and still leave the headroom for a checkpoint. It is 0 only if the disk is full.
     pub fn spare_bytes(&self) -> u64 {
         let spare = self.volume.free_bytes_beyond(LEFT_BY_BATCHES).saturating_sub(self.headroom_bytes());
