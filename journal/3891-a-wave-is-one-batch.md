@@ -33,7 +33,51 @@ removes its own kind of batch, so a row is that change's gain by itself.
 | The crowd's second night, unpaced: batches for a GB; MB stored | 118; 61.7 | 42; 66.2 |
 
 **The price** is 4 to 7% more stored on those later nights. Updates that several clients share are found less often, since a
-bundle of 8 MiB has one head where it had two or more.
+bundle of 8 MiB has one head where it had two or more. That cause is a guess. `nightly-bytes` does not show it: on five of its series,
+over six nights, plain traffic was within 3% of 9d180e52's. With a secret the cuts differ in each run, and two series had 6 to 7%
+more in their first. The means of four runs were 3.2% and 0.4% more.
+
+## On emulated hard disks
+
+One trial of each, side by side on busy cores: `night restore --nodes 16 --disk 448 --full 1 --clients 24 --size 512 --seconds 24`.
+Neither has the journal's reused segments. The later one also has the budget of a disk's time.
+
+| | Before | After |
+|---|--:|--:|
+| The journal's syncs for a GB | 613 | 372 |
+| Its arm seconds, with the file system's commits | 10.2 | 6.3 |
+| An aged restore alone, MB/s; beside the night | 69; 26 | 97; 34 |
+
+**The aim was a third of the syncs, and is missed.** Batches fell by 70%, but crowded ones had shared their syncs. Five of the eight
+that are left belong to each backup however large it is, and these backups have 120 MB. The two homes for deltas were compared only in
+this way, along with all the other changes.
+
+## New data
+
+A file of 2 GiB on 16 nodes in memory, three runs by turns on twelve cores of a busy machine. The later program also has a cheaper
+cipher and checksums, so the CPU is not this change's alone. Its bundles go straight to their leaders' nodes, and fill a whole write.
+
+| | Before | After |
+|---|---|---|
+| Batches for a GB; syncs | 203 to 208; 4,000 | 90; 1,900 |
+| The grid's CPU s for a GB | 6.2, 6.5, 6.6 | 4.2, 4.5, 5.1 |
+| MB/s | 456, 457, 491 | 470, 508, 528 |
+
+A client asks for the list of leaders only once it writes 16 MiB/s, since each takes a connection. To put the list into `hello` would cost
+every small backup 120 KB on a large grid. A bundle is still a list of blocks on its way, and not one buffer.
+
+**Bundles of new data have since been cut to two thirds of a write,** which gives back some of those batches; how many was not counted. In
+the simulator, on a grid that is short of CPU, a lone small token must end in half the time of a large one:
+
+| A bundle fills; the first, of data | The small token's share of that time, in three scenarios |
+|---|---|
+| 7.5 MiB; 16 MiB | **0.53**, 0.47, 0.44 |
+| 7.5 MiB; 8 MiB | 0.46, 0.49, 0.44 |
+| **5.5 MiB; 8 MiB** | 0.44, 0.43, 0.45 |
+| 3.75 MiB; 4 MiB, as before | 0.40, 0.34, 0.43 |
+
+A wave with deltas may still fill a write. A first try at 8 MiB also raised the memory for compressed blocks to 28 MiB, and the client passed
+its limit of 128. It now has 16, and reserves by the size that it expects after compression.
 
 ## Choices
 

@@ -20,9 +20,10 @@ They rest on this: a block in the index has its whole subtree stored, or else th
 | Is described wrongly | The gateway compares the blank receipt with the block. |
 
 **A leaf may not do the same,** though that would save the last batch of pointer blocks. A batch that was never acknowledged can
-survive in four logs, with four fragments (R6). Its pointer block would be found whole, and be a hit over a leaf that nobody can read.
-A round would then count that leaf as referenced, and so as lost. The scenarios are in `terms/one_batch.rs`, and the mutation
-`r1-let-a-leaf-share-its-parents-batch` allows just that.
+survive in four logs, with four fragments (R6). Going by the code, its pointer block could be found whole, and be a hit over a leaf that
+nobody can read. A round would then count that leaf as referenced, and so as lost. The scenarios are in `terms/one_batch.rs`. The mutation
+`r1-let-a-leaf-share-its-parents-batch` allows such a write. It is caught because the write is not refused: the scenario's one order of
+events did not lead to the wrong hit.
 
 **No waiting.** Waves end out of order, so two writes can each hold a child of the other's parent. A prototype hung that way. A write
 waits only for the children of its lowest level, and takes along those higher blocks that are ready.
