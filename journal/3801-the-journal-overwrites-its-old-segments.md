@@ -51,4 +51,43 @@ damage used to find their fragments. The disk is then one that was rolled back, 
 
 ## What each change gains
 
-`night unpaced --nodes 12 --clients 12 --seconds 20` on 12 cores, one run each: 167 MB/s a disk at 9d180e52, and 251 with all of these.
+`night unpaced --nodes 12 --clients 12 --seconds 20 --seed 1` on 12 cores, one run each, by switches in one program. Other work shared the cores
+in the rows with a star, so compare those only with each other.
+
+| | MB/s a disk | Worst 5 s | Longest stall, s | Arm s a GB | Of them the journal | The file system's commits for it |
+|---|--:|--:|--:|--:|--:|--:|
+| 9d180e52 | 167 | 131 | 1.8 | 5.2 | 4.0 | 228 |
+| All switched off \* | 160 | 133 | 1.8 | 5.5 | 4.3 | 247 |
+| With the turn, tails and the flush in pieces \* | 176 | 157 | 1.5 | 4.8 | 3.9 | 223 |
+| … and one sync for all that waits \* | 196 | 174 | 1.2 | 4.8 | 3.8 | 220 |
+| … and zeros ahead \* | 203 | 181 | 1.1 | 4.3 | 3.3 | 41 |
+| … and reuse, but with tails of 2 MiB \* | 227 | 204 | 1.0 | 3.9 | 3.1 | 21 |
+| **All, with tails of 1 MiB** | **251** | 221 | 1.0 | 3.6 | 2.7 | 18 |
+
+The longest queue at an arm fell from 677 ms to 113. The last two rows do not tell which size of tail is better.
+
+The journal still takes 70% of the arm, since it syncs as often as it may: 80 times a second, where it managed 42. That is the floor
+of one seek for a sync. It gives way to other work by itself, since its groups then grow.
+
+The benchmark proper, on 32 quiet cores, three runs by turns: 9d180e52 has 122 to 131 MB/s a disk and 33 in the worst 5 s. e5410a71 has 271 to 283, and
+245. That commit also has the clients' larger batches and the budget of time, so the gain is not all the journal's.
+
+**The largest node had 350 to 400 MB there, where 9d180e52 has 130. That is not the journal.** In trials with 24 nodes and 24 clients, a program with
+all of these changes had 126 MB, and e5410a71 had 341. Tails are at most 1 MiB for a file, and a spare is on the disk. The likely cause came in between: writes of 8 MiB,
+which each client now sends to many nodes (99b524fc, 10540c81). That was not traced.
+
+## What failed
+
+- **Zeros ahead hurt a disk that is short of bandwidth.** Two scenarios of crowds, on disks that write 12 KB/s to scale, failed. Zeros now stop once syncs
+  take three times as long as the quickest, and a page is scaled with the other limits.
+- **A full grid stayed full after converting to 9+3,** in 5 of 8 seeds, and in none of 30 before. Spares changed when checkpoints fell due. The last one then kept its
+  older runs, 84 KB for 63, and the headroom doubles that. Keeping no spares on a nearly full disk was tried first: 3 of 8 still failed. With both that and the
+  cure, one seed in 6 of another scenario had a drain refused for lack of room, which was not traced. The cure alone stays: a nearly full disk merges its runs.
+
+## Not built
+
+- **Writing fragments only once.** A bundle gives a disk about 0.5 MB, which is 3 ms in the journal. A sync of its container is 16.
+- **One thread that owns a disk's appends.** It would save wake-ups, of microseconds, where a hard disk's sync takes 8 ms. It may pay on a fast disk, and was not measured.
+- **Creating a container after the answer.** It is created without a sync, which the flush makes up for. Only a segment's first group syncs a folder.
+
+No real hard disk was at hand, and small backups on a fast disk were not timed.
