@@ -126,6 +126,8 @@ impl ReadAdmission {
     fn sends_on(&self, read: &ReadClaim) -> bool {
         let state = &mut *self.state.lock();
         let is_crowded = state.crowded_at.max(state.last_queued()).is_some_and(|at| at.elapsed() < CROWDED_FOR);
+        // The last streams of a crowd would wait in vain for fresher evidence, which only the reads of others could bring.
+        let is_crowded = is_crowded && (state.has_a_crowd(read.class()) || state.others_free_at.is_none());
         let Some(waiter) = state.queue.kept_place(read.class(), read) else { return false };
         let waited = waiter.since.map_or(SEND_ON_AFTER, |since| since.elapsed());
         state.busy_until = state.busy_until.max(Some(Instant::now() + CROWDED_FOR.min(2 * waited)));
