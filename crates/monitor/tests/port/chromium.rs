@@ -14,13 +14,15 @@ pub fn add_options(chromium: &mut Command, profile: &Path) {
 /// Returns the document as its scripts have left it, and leaves a picture to look at. Any script's error fails the test.
 pub fn open(address: &str, picture: &Path) -> String {
     let profile = tempfile::tempdir().unwrap();
-    let mut chromium = Command::new("chromium");
+    // A browser that hangs would otherwise hold up the whole run.
+    let mut chromium = Command::new("timeout");
+    chromium.args(["--kill-after=10s", "5m", "chromium"]);
     add_options(&mut chromium, profile.path());
     // Virtual time stands still while a request is under way.
     chromium.args(["--virtual-time-budget=1000", "--window-size=1400,1400", "--enable-logging=stderr", "--dump-dom"]);
     chromium.arg(format!("--screenshot={}", picture.display())).arg(address);
     let output = chromium.output().expect("chromium is installed, as scripts/test would see to");
     let log = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && !log.contains(":CONSOLE"), "{log}");
+    assert!(output.status.success() && !log.contains(":CONSOLE"), "{}: {log}", output.status);
     String::from_utf8(output.stdout).unwrap()
 }
