@@ -359,6 +359,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1942 [What an administrator met, with only the manual](1942-what-an-administrator-met.md)
 - 3600 [One check for commits and hits](3600-one-commit-check.md)
 - 3601 [A backup is a line of typed stages](3601-a-backup-is-a-line-of-stages.md)
+- 3982 [Stripes at idle times, and a restore that waits less](3982-stripes-at-idle-times.md)
 - 3981 [One tree walk, a restore that plans, and hedging as a function](3981-one-walk-and-a-plan.md)
 - 3980 [Guards under numbered keys](3980-guards-under-numbered-keys.md)
 
