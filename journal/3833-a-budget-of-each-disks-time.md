@@ -57,6 +57,8 @@ and the collection 58 s. One run each, on a busy machine.
 
 - **Small disks fill before the arms do.** The third trial held the full rate for 30 s, and fell once its fullest disks passed 75%. Compaction then had no budget at all, and
   some disks seem to have refused backups: 3.6% was sent, where 3.0% is usual. The journal's two segments had added several points. The full `timetable` may meet the same.
+- **Repair beside steady clients is much slower.** With syncs of 12 ms, after three nodes had been down for some 20 s, the outside check's grid was healthy again in 112 s, twice.
+  Without this budget that took 11 to 18 s. One `gc` amid such faults did not end in 300 s. The likely cause, not traced, is a rest before each of many small files.
 - A disk's journal counts towards its being full, although the reserve is meant to hold it ([3832](3832-what-a-disks-reserve-has-to-hold.md)).
 - Moves get only a sixteenth even when disks are nearly full, and the next moves wait for them.
 - A container's file is still read in one piece, and its draft is synced after each piece.
