@@ -96,3 +96,8 @@ its limit of 128. It now has 16, and reserves by the size that it expects after 
 to 0.8. But four scenarios of R7 failed: when the leader and the coordinators die within that second, a version that has been
 acknowledged cannot be looked up until they return. A note in the peers' memory would not outlast their restarts, which three of
 those scenarios have. The empty batch stays, and is a quarter of what is left.
+
+**Healing got worse, and is open.** After half of the supernodes were abandoned, the same data left 13 of 19 versions broken, where it had
+left 3 of 27. `put --base-version` says so. A version whose pointer blocks are lost heals only if a new backup chooses the very same homes.
+The larger bundles or the shared home of pointer blocks may prevent that. The cause was not found, and the count is from before bundles
+were cut to two thirds.
