@@ -338,6 +338,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3862 [Where the night's stalls came from](3862-where-the-nights-stalls-came-from.md)
 - 3650 [Breaking the rules on series, proof and copies](3650-breaking-the-rules-on-series-proof-and-copies.md)
 - 3690 [Breaking the upgrade to format 12](3690-breaking-the-upgrade-to-format-12.md)
+- 4013 [Breaking the cures, and the changes for speed](4013-breaking-the-cures-and-the-new-write-path.md)
 
 ## Code review and terminology
 
