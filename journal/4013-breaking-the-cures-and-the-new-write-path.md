@@ -51,3 +51,30 @@ The outside check killed processes, and so could never see a missing sync.
 A node takes a drive for a hard disk by the time of its syncs. So `--disks hard` has `strace` delay each by 12 ms, which also widens the time in which a cut matters.
 What the loop device has been given is never lost, so a missing flush of a drive's own cache goes unseen. On disks of 400 MB few segments fill, and only 2 of
 196 that one run's cuts left were in reused files.
+
+## Runs of the outside check
+
+Each is one run, on 15 or 16 nodes, at a load average of 70 to 135. No run lost data or gave a wrong answer.
+
+| Program | Seed | Disks | Phases | Outcome |
+|---|---|---|---|---|
+| The journal's changes, before they landed | 40103 | hard | `power-cut`, `blackout`, `full` | All kept |
+| The first budget of a disk's time | 40104 | hard | `drain`, `kill` | **The drain and a `gc` did not end in 300 s.** Without the budget they took 25 and 58 s. A rebuild took 174 s. Stopped there. |
+| Sidelining, before it landed; two runs | 40105 | memory | `rot`, `slow-node` | **One run never settled,** and in both `inspect` left the sidelined disks out. See [3861](3861-a-slow-node-stays-out.md). |
+| e5410a71 | 40105 | memory | The same | All kept |
+| e5410a71 | 40104 | hard | `drain`, `kill` | All kept: the drain took 23 s, the rebuild 55 and a `gc` 126. |
+| e5410a71 | 40106 | memory | `peak`, `split-grow`, `drain`, `idle` | All kept |
+| e5410a71 | 40107 | hard | `idle`, `slow-node`, `blackout` | Stopped after 628 s, with none broken. But the grid took 77 to 152 s to be healthy after each fault under load, and a `gc` amid them did not end in 300 s. Without the budget, the slowest of other runs took 11 and 18 s. **That is open.** |
+
+## Healing after an abandonment is open
+
+Thirteen nodes stored files of 40 MiB. Six died, and their supernodes, about half of all, were abandoned. Each file was then stored again, and also given to
+`put --base-version` for the versions that had kept their keys.
+
+| Program, five grids each | Versions | Healed by the new backup | Only by `--base-version` | Still broken |
+|---|--:|--:|--:|--:|
+| 1fa3cd80 | 27 | 23 | 1 | 3 |
+| e5410a71 | 19 | 6 | 0 | 13 |
+
+So the changes for speed have made an old gap much wider. The cause was not traced. A lost pointer block can be made again only if the same data gives the same
+homes, and the rules for bundles and for pointer blocks have changed.
