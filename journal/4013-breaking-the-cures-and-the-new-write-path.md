@@ -77,4 +77,4 @@ Thirteen nodes stored files of 40 MiB. Six died, and their supernodes, about hal
 | e5410a71 | 19 | 6 | 0 | 13 |
 
 So the changes for speed have made an old gap much wider. The cause was not traced. A lost pointer block can be made again only if the same data gives the same
-homes, and the rules for bundles and for pointer blocks have changed.
+homes, and the rules for bundles and for pointer blocks have changed. With `--placement exact` all 6 of 6 were healed, where the default left 7 of 7 broken.
