@@ -382,3 +382,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 | verdict | round result | storm | random run |
 | tally | reference count | story | scenario |
 | collection | garbage collection | roll call; census | status poll; fragment count |
+- 4041 [The night after the first changes to disks, batches and slow nodes](4041-the-night-after-the-first-changes.md)
