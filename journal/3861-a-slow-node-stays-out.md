@@ -49,6 +49,7 @@ verdict, but on a client's own full link a new connection always wins. Reads and
   so a run of the outside check never settled. Such a slot is now rebuilt.
 - That `gridvault inspect` counts previous owners. It called the blocks of parked slots short, and now counts sidelined holders.
 - That the grid can always do without a tenth. A drain that needed the sidelined node as its twelfth waited for the hour. CI found it.
+- That the plan empties while a disk is sidelined. It wanted such a disk to lead, so seeds 650 and 717 never settled.
 - That a late heartbeat makes a sample. A node that was always later than the heartbeats' interval made one in all.
 - That a node found down stays down while its term is fenced. A starved one answered again, kept its slot, and cost a second term.
 - That a tenth of any grid can be found at once. Twelve of 120 count as a general stall, whose verdicts are rationed. That test is ignored as a known issue, and one with 6 of 100 runs.

@@ -492,7 +492,10 @@ impl Planner<'_> {
             if self.layout.leads(slot.owner.node) + share < self.layout.leads(from) {
                 *self.layout.leading.entry(from).or_default() -= share;
                 *self.layout.leading.entry(slot.owner.node).or_default() += share;
-                self.plan.leaders.insert(supernode.prefix, index as u8);
+                // A sidelined disk may not lead for an hour or more, and the grid must settle meanwhile.
+                if !self.health_view.sidelined.contains_key(&slot.owner) {
+                    self.plan.leaders.insert(supernode.prefix, index as u8);
+                }
             }
         }
     }
