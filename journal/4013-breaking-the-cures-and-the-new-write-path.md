@@ -65,6 +65,7 @@ Each is one run, on 15 or 16 nodes, at a load average of 70 to 135. No run lost 
 | e5410a71 | 40104 | hard | `drain`, `kill` | All kept: the drain took 23 s, the rebuild 55 and a `gc` 126. |
 | e5410a71 | 40106 | memory | `peak`, `split-grow`, `drain`, `idle` | All kept |
 | e5410a71 | 40107 | hard | `idle`, `slow-node`, `blackout` | Stopped after 628 s, with none broken. But the grid took 77 to 152 s to be healthy after each fault under load, and a `gc` amid them did not end in 300 s. Without the budget, the slowest of other runs took 11 and 18 s. **That is open.** |
+| 35f84a90, at a load average of 27 | 40108 | ext4 | `idle`, `blackout` | All kept. That stripes were being made during the cuts was not observed. |
 
 ## Healing after an abandonment is open
 

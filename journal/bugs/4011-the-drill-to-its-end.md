@@ -17,3 +17,5 @@ The drill now removes both, as the manual says, and then demands a healthy grid.
 | `gc --erase` named `set-aside` folders that had been deleted | A node remembered them until its next start, so the manual's way out did not work. | It looks again every 15 s. |
 | The node still had two disks after `status --wait` | My first guess, a stale status, was wrong: it failed again. The data is rebuilt within a second, and the grid can be settled 0.3 s before the empty disk leaves the map, as one of three trials showed. No data depends on that. | The drill allows it 10 s. |
 | HAProxy did not start | The drill's `systemctl` could not read quoted settings, and nothing had made `/run/haproxy`. | Both are mended in the drill. |
+
+With these cures the whole drill passed, at 35f84a90.
