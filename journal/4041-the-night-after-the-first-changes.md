@@ -19,3 +19,12 @@ entries have what each gains by itself, from smaller trials. The machine was qui
 **The nodes' memory has nearly tripled,** and the benchmark's method puts such a gain in doubt. A program with only the journal's changes kept
 126 MB and had most of the gain, in a smaller trial. The larger writes are the likely cause, which was not traced. Bundles of new data have
 been made smaller since these runs.
+
+## Trials that are in the history, and not in the code
+
+| Commit | Trial | Why it is out |
+|---|---|---|
+| 34c0ef3b, 58cbd640 | Repair writes its pieces without a commit for each, and moves hurry on nearly full disks | Finished too late to be checked |
+| a8ec8227 | The empty batch after a root waits a second | It broke four scenarios of R7 ([3891](3891-a-wave-is-one-batch.md)). |
+| 6987d18b | A peer remembers the bases of the deltas that it has read | Not measured |
+| 2f2fbcc4 | More of a file is in flight | It gained nothing. |
