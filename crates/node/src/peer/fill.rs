@@ -704,15 +704,10 @@ impl Filler {
         let (length, reservation) = (bytes.len().max(1), Arc::new(reservation));
         let piece_bytes = if self.store.is_contended() { self.step_bytes } else { length };
         for offset in (0..length).step_by(piece_bytes) {
-            let (piece, reservation) =
-                (bytes.slice(offset..bytes.len().min(offset + piece_bytes)), reservation.clone());
-            let write = move |volume: &Volume| {
-                let _reservation = reservation;
-                volume.write(draft, offset as u64, &piece)?;
-                volume.measure_space();
-                volume.sync(draft)
-            };
-            self.store.in_background(self.store.run(write)).await?;
+            let piece = bytes.slice(offset..bytes.len().min(offset + piece_bytes));
+            self.store
+                .in_background(self.store.write_reserved(reservation.clone(), draft, offset as u64, piece))
+                .await?;
         }
         Ok(())
     }

@@ -217,11 +217,12 @@ impl Store {
     /// Writes one piece of a large file, bypassing the journal.
     pub async fn write_reserved(
         &self,
-        reservation: Reservation,
+        reservation: impl Into<Arc<Reservation>>,
         file: FileName,
         offset: u64,
         piece: bytes::Bytes,
     ) -> Result<(), Fault> {
+        let reservation = reservation.into();
         let is_sync_due = offset.saturating_add(piece.len() as u64) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES;
         let is_contended = self.is_contended();
         let write = move |volume: &Volume| {
