@@ -74,7 +74,7 @@ impl Load {
 }
 
 impl Urgency {
-    /// The claim on the disks' time of a rewrite, given the least [`free_percent`](crate::survey::Inventory) of its owners.
+    /// The claim on the disks' time of a rewrite or a move, given the least [`free_percent`](crate::survey::Inventory) of its owners.
     /// A disk that does fill up takes no backups, and so is idle.
     pub fn of_freeing_space(free_percent: u8) -> Self {
         match free_percent {

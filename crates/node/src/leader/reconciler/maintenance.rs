@@ -99,8 +99,7 @@ impl Reconciler {
     ) -> Result<Vec<u8>, Fault> {
         match task {
             MaintenanceTask::Fill { container, slots, urgency, up_to } => {
-                let is_drain = *urgency == Urgency::Deferrable && self.is_draining(slots);
-                let urgency = if is_drain { Urgency::Normal } else { *urgency };
+                let urgency = if *urgency == Urgency::Deferrable { self.urgency_of_move(slots) } else { *urgency };
                 return Ok(self.fill_in_place(state, *container, &blocks, slots, urgency, *up_to).await?.rotten_slots);
             }
             MaintenanceTask::OverdueScrub { container, slots } => {
@@ -152,11 +151,14 @@ impl Reconciler {
         Ok(Vec::new())
     }
 
-    /// Whether an operator is waiting for one of these slots to leave its previous owner.
-    fn is_draining(&self, slots: &[u8]) -> bool {
-        let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return false };
+    /// A move can wait, unless an operator is draining its source, or disks are filling up and the next moves wait for it.
+    fn urgency_of_move(&self, slots: &[u8]) -> Urgency {
+        let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return Urgency::Normal };
         let mut holders = slots.iter().flat_map(|slot| &supernode.slots[usize::from(*slot)].previous_owners);
-        holders.any(|it| map.nodes.get(&it.node).is_some_and(|node| node.membership == Membership::Draining))
+        let is_drain =
+            holders.any(|it| map.nodes.get(&it.node).is_some_and(|it| it.membership == Membership::Draining));
+        let least = if is_drain { Urgency::Normal } else { Urgency::Deferrable };
+        least.max(Urgency::of_freeing_space(self.free_percent.load(Relaxed)))
     }
 
     /// Asks an owner for work that may take long, such as waiting for its budget. The request is repeated, so that a
