@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | `scan` | Reads the source, cuts it, and names the leaves, unless `recall` finds them in the client's cache | A `Batch` of `Leaf` |
 //! | `base` | Finds the blocks that an earlier backup has | `Matched` |
-//! | `encode` | Takes those over, writes deltas, and seals the rest | A `Run` of `Encoded`, which holds no content |
+//! | `encode` | Takes those over, makes deltas, and seals the rest | A `Run` of `Encoded`, which holds no content |
 //! | `place` | Gathers a wave, and gives each new block its home | `Placed` |
 //! | `tree` | Builds the pointer blocks | A `Wave` |
 //! | `send` | Asks which blocks the grid has, and writes the rest | `Sent` |

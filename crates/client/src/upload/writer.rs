@@ -10,18 +10,24 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, WriteIntent};
+use gridvault_api::{
+    self as api, Answer, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, QueryIntent,
+    WriteIntent,
+};
 use gridvault_block::{Address, Compressed, ContentHash, Home, Receipt};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{receipt_table::ReceiptTable, window::PERMIT_BYTES};
+use super::{
+    receipt_table::{BlockRef, ReceiptTable, unknown},
+    window::PERMIT_BYTES,
+};
 use crate::{
-    Progress, Result,
+    Error, Progress, Result,
     pacing::{CALLS_AT_ONCE, Pacing},
     progress::Counter,
     sealer::Payload,
-    session::Session,
+    session::{MAX_TRIES, Session},
 };
 
 /// The data in one job of compression.
@@ -34,13 +40,15 @@ const MAX_COMPRESSED_BYTES: usize = 18 << 20;
 pub(crate) struct NewLeaf {
     pub address: Address,
     pub payload: Payload,
+    /// Those of a delta.
+    pub bases: Vec<BlockRef>,
     pub share: Option<OwnedSemaphorePermit>,
 }
 
 impl NewLeaf {
     /// For a leaf that is outside the window.
     pub fn at(address: Address, payload: Payload) -> Self {
-        Self { address, payload, share: None }
+        Self { address, payload, bases: Vec::new(), share: None }
     }
 }
 
@@ -49,9 +57,9 @@ impl NewLeaf {
 pub(crate) struct Outgoing(NewBlock);
 
 impl Outgoing {
-    /// A leaf, or with the receipts of its `bases` a delta. This may compress, and so belongs in a compute job.
-    pub fn leaf(address: Address, bases: Vec<Receipt>, payload: Payload) -> Self {
-        Self(NewBlock { address, children: bases, compressed: payload.compress() })
+    /// This may compress, and so belongs in a compute job.
+    pub fn leaf(address: Address, payload: Payload) -> Self {
+        Self(NewBlock { address, children: Vec::new(), compressed: payload.compress() })
     }
 
     pub fn pointer(address: Address, children: Vec<Receipt>) -> Self {
@@ -63,8 +71,8 @@ impl Outgoing {
     }
 }
 
-/// Some leaves, and for each whether the backup has written it since it was first watched.
-pub(crate) type Watched = Mutex<BTreeMap<ContentHash, bool>>;
+/// Some leaves, each with the home at which the backup has written it since it was first watched.
+pub(crate) type Watched = Mutex<BTreeMap<ContentHash, Option<Home>>>;
 
 pub(crate) struct Writer<'a> {
     session: &'a Session,
@@ -107,7 +115,9 @@ impl<'a> Writer<'a> {
     /// Writes each bundle by itself, so that it waits for no other supernode, and the other leaves together.
     pub async fn write_leaves(&self, leaves: Vec<NewLeaf>) -> Result<()> {
         self.progress.new.add(leaves.iter().map(|leaf| leaf.payload.stream_bytes()).sum());
-        leaves.iter().for_each(|leaf| _ = self.watched.lock().entry(leaf.address.hash()).and_modify(|it| *it = true));
+        for NewLeaf { address, .. } in &leaves {
+            self.watched.lock().entry(address.hash()).and_modify(|it| *it = Some(address.home()));
+        }
         let mut at_home = BTreeMap::<Home, usize>::new();
         leaves.iter().for_each(|leaf| *at_home.entry(leaf.address.home()).or_default() += 1);
         let mut bundles = BTreeMap::<Option<Home>, Vec<NewLeaf>>::new();
@@ -121,7 +131,8 @@ impl<'a> Writer<'a> {
         try_join_all(bundles.into_values().flat_map(split).map(|part| self.compress_and_write(part))).await.map(drop)
     }
 
-    async fn compress_and_write(&self, leaves: Vec<NewLeaf>) -> Result<()> {
+    async fn compress_and_write(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
+        let bases = Vec::from_iter(leaves.iter_mut().map(|leaf| std::mem::take(&mut leaf.bases)));
         let uncompressed_bytes = data_bytes(&leaves) as u64;
         let memory = self.compressed_memory.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
@@ -129,13 +140,37 @@ impl<'a> Writer<'a> {
         let compress =
             |leaves: Vec<NewLeaf>| host.compute(move || Vec::from_iter(leaves.into_iter().map(compress_leaf)));
         let compressed = join_all(jobs.map(compress)).await;
-        let (blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
+        let (mut blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.0.compressed.bytes.len()).sum();
         // A little less, since a bundle that just misses would take two writes.
         let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 16 * 15) as u64;
         self.data_in_a_write.store(room * uncompressed_bytes / compressed_bytes.max(1) as u64, Relaxed);
         let _memory = memory.ok().and_then(|mut memory| memory.split(compressed_bytes / PERMIT_BYTES));
-        self.write_blocks(blocks).await
+        if bases.iter().all(Vec::is_empty) {
+            return self.write_blocks(blocks).await;
+        }
+        for _ in 0..MAX_TRIES {
+            self.query(unknown(bases.iter().flatten())).await?;
+            for (Outgoing(block), bases) in blocks.iter_mut().zip(&bases) {
+                let receipts = bases.iter().map(|base| base.state().receipt());
+                block.children = receipts.collect::<Option<_>>().ok_or(Error::EXPIRED)?;
+            }
+            match self.write_blocks(blocks.clone()).await {
+                Err(error) if error.is_expired() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+
+    /// For the bases whose receipts have expired.
+    async fn query(&self, blocks: Vec<Address>) -> Result<()> {
+        for blocks in blocks.chunks(MAX_ADDRESSES) {
+            let answers =
+                self.session.call(|gateway| async move { gateway.query(blocks.to_vec(), QueryIntent::Find).await });
+            self.receipts.record(answers.await?.iter().filter_map(Answer::receipt).copied());
+        }
+        Ok(())
     }
 
     /// Writes blocks and records their receipts. If a child's receipt has expired, it is discarded and this fails.
@@ -232,8 +267,8 @@ fn split_evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) ->
 }
 
 /// Returns the leaf as it is sent, and as much of its share of the window as it still needs.
-fn compress_leaf(NewLeaf { address, payload, share }: NewLeaf) -> (Outgoing, Option<OwnedSemaphorePermit>) {
-    let block = Outgoing::leaf(address, Vec::new(), payload);
+fn compress_leaf(NewLeaf { address, payload, share, .. }: NewLeaf) -> (Outgoing, Option<OwnedSemaphorePermit>) {
+    let block = Outgoing::leaf(address, payload);
     let permits = block.0.compressed.bytes.len() / PERMIT_BYTES;
     (block, share.and_then(|mut share| share.split(share.num_permits().min(permits))))
 }

@@ -1,5 +1,5 @@
-//! Stores the changed leaves of a batch as their differences from leaves of the base (`docs/deltas.md`). A leaf keeps its
-//! content until its delta has a receipt.
+//! Turns the changed leaves of a batch into their differences from leaves of the base (`docs/deltas.md`). They are written
+//! with their wave.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::Answer;
-use gridvault_block::{Address, Home};
+use gridvault_block::Address;
 use parking_lot::Mutex;
 
 use super::{proven::Proven, trace::trace};
@@ -23,17 +23,15 @@ use crate::{
         recall::recipe::Recipe,
         scan::leaf::{Block, Leaf},
     },
-    sealer::{LeafId, Made, Sealer},
-    upload::{BlockRef, Outgoing, Upload},
+    sealer::{LeafId, Made, Payload, Sealer},
+    upload::{BlockRef, Upload},
 };
 
 const LEAVES_IN_JOB: usize = 32;
-/// The deltas of this many segments, which is 128 MiB, share a home. They then lie together, and are read with few seeks.
-const SEGMENTS_AT_HOME: u64 = 32;
 /// A series begins to have deltas once they save this many leaves in one backup.
 const LEAST_SAVED_LEAVES: u64 = 4;
-/// A backup writes deltas only while they save this part of all that is new in it. Each batch's deltas take a write of their
-/// own, and a restore must read their bases.
+/// A backup writes deltas only while they save this part of all that is new in it, since a restore must read their
+/// bases.
 const LEAST_SAVED_SHARE: u64 = 4;
 /// Where much is new, it takes nearly this part. The mere edges of long runs of new data can save a quarter.
 const SAVED_SHARE_OF_MUCH: u64 = 3;
@@ -61,6 +59,13 @@ impl Planned {
         let delta = sealer.delta(self.id, &self.content, &self.recipe.bases, &self.recipe.copies)?;
         Some((self, delta))
     }
+}
+
+/// A delta that has yet to be written.
+pub(super) struct Delta {
+    pub payload: Payload,
+    /// They have receipts, which are renewed from here on.
+    pub bases: Vec<BlockRef>,
 }
 
 /// What a backup's batches so far say of whether deltas pay.
@@ -99,8 +104,6 @@ pub(super) struct Deltas<'a> {
     /// For the scan: the next changed leaf is likely to become a delta, and nobody will ask for its whole form.
     pub are_expected: Arc<AtomicBool>,
     has_failed_to_trace: AtomicBool,
-    /// The last stretch of the stream that had deltas, and their home.
-    home: Mutex<Option<(u64, Home)>>,
 }
 
 impl<'a> Deltas<'a> {
@@ -111,59 +114,38 @@ impl<'a> Deltas<'a> {
             tally: Mutex::new(Tally { chunking, base_has_deltas, new: 0, saved: 0, missed_probes: 0 }),
             are_expected: Arc::new(base_has_deltas.into()),
             has_failed_to_trace: false.into(),
-            home: Mutex::default(),
         }
     }
 
-    /// Where the latest deltas have gone.
-    pub fn home(&self) -> Option<Home> {
-        self.home.lock().map(|(_, home)| home)
-    }
-
-    /// Turns leaves into stored deltas, and adds their receipts to those that are `proven`. All of those are renewed for as
-    /// long as the result is kept.
+    /// Turns leaves into deltas, and returns those. Each is at the home of its first base, until its wave has one.
     ///
-    /// The gateway derives nothing while a block may be lost (R10), so no delta is written then.
-    pub async fn write(&self, batch: &mut Matched, proven: &mut Proven) -> Result<Vec<BlockRef>> {
-        let mut planned = self.plan(batch, proven).await;
+    /// The gateway derives nothing while a block may be lost (R10), so no delta is made then.
+    pub async fn make(&self, batch: &mut Matched, proven: &Proven) -> Result<BTreeMap<Address, Delta>> {
+        let (mut planned, mut deltas) = (self.plan(batch, proven).await, BTreeMap::new());
         if planned.is_empty() {
-            return Ok(Vec::new());
+            return Ok(deltas);
         }
         let table = &self.upload.receipts;
-        let bases = planned.iter().flat_map(|it| &it.recipe.bases).map(|base| base.address);
-        let ancestors = BTreeSet::from_iter(bases.filter(|base| !proven.has(base)));
-        let needed = proven.receipts().map(|receipt| receipt.address).chain(ancestors.iter().copied());
-        let mut held = Vec::from_iter(needed.map(|block| table.optional_ref(block)));
-        table.record(proven.receipts());
-        self.probe(&mut planned, ancestors).await?;
-        let Some(first) = planned.first() else { return Ok(held) };
+        let bases = BTreeSet::from_iter(planned.iter().flat_map(|it| &it.recipe.bases).map(|base| base.address));
+        let _renewed = Vec::from_iter(bases.iter().map(|base| table.optional_ref(*base)));
+        table.record(bases.iter().filter_map(|base| proven.get(base)));
+        self.probe(&mut planned, bases.into_iter().filter(|base| !proven.has(base)).collect()).await?;
+        planned.retain(|it| it.recipe.bases.iter().all(|base| table.receipt(&base.address).is_some()));
 
-        let home = self.home_for(batch.offset, first.recipe.bases[0].address.home());
-        let (mut blocks, mut deltas) = (Vec::new(), BTreeMap::new());
+        let mut made = BTreeMap::new();
         for (Planned { id, recipe, .. }, Made { child: mut delta, payload }) in self.encode(planned).await {
-            let Some(bases) = recipe.bases.iter().map(|base| table.receipt(&base.address)).collect() else { continue };
-            delta.address = delta.address.at(home);
-            held.push(table.optional_ref(delta.address));
-            blocks.push(Outgoing::leaf(delta.address, bases, payload));
-            deltas.insert(id, (delta, recipe.lineage));
+            delta.address = delta.address.at(recipe.bases[0].address.home());
+            let bases = recipe.bases.iter().map(|base| table.block_ref(base.address)).collect();
+            deltas.insert(delta.address, Delta { payload, bases });
+            made.insert(id, (delta, recipe.lineage));
         }
-        match self.upload.writer.write_blocks(blocks).await {
-            Err(error) if error.is_expired() => {}
-            outcome => outcome?,
-        }
-
-        let receipts = Vec::from_iter(deltas.values().filter_map(|(delta, _)| table.receipt(&delta.address)));
-        self.upload.progress.new.add(receipts.iter().map(|receipt| receipt.subtree.bytes).sum());
-        proven.add(receipts);
         for leaf in batch.leaves_mut().filter(|leaf| !leaf.is_found()) {
-            if let Some((delta, lineage)) = leaf.id.and_then(|id| deltas.get(&id))
-                && proven.has(&delta.address)
-            {
+            if let Some((delta, lineage)) = leaf.id.and_then(|id| made.get(&id)) {
                 leaf.block = Block::Found(*delta);
                 leaf.note.iter_mut().for_each(|note| note.set_delta(*delta, lineage.clone()));
             }
         }
-        Ok(held)
+        Ok(deltas)
     }
 
     /// Empty unless the batch's deltas are worth it.
@@ -200,14 +182,6 @@ impl<'a> Deltas<'a> {
         let mut tally = self.tally.lock();
         change(&mut tally);
         self.are_expected.store(tally.is_unshared() && tally.are_worth_it(0), Relaxed);
-    }
-
-    /// The home for the deltas at `offset`. The first of each stretch go to the one that is `offered`.
-    fn home_for(&self, offset: u64, offered: Home) -> Home {
-        let stretch = offset / (SEGMENTS_AT_HOME * self.upload.client().options.chunking.mean_segment_bytes());
-        let mut last = self.home.lock();
-        last.take_if(|(last, _)| *last < stretch);
-        last.get_or_insert((stretch, offered)).1
     }
 
     async fn encode(&self, mut planned: Vec<Planned>) -> Vec<(Planned, Made)> {

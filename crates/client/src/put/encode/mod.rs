@@ -12,18 +12,18 @@ mod seal;
 mod trace;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicBool},
 };
 
 use futures::future::join_all;
 use gridvault_api::Answer;
-use gridvault_block::{Address, Child, Home};
+use gridvault_block::{Address, Child};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::seal::seal;
 use self::{
-    deltas::Deltas,
+    deltas::{Delta, Deltas},
     proven::Proven,
     reread::{Freed, store_freed},
 };
@@ -49,6 +49,8 @@ pub(crate) struct Encoded {
     pub block_ref: BlockRef,
     /// `None` if the block is stored, or an earlier leaf is the same.
     pub payload: Option<Payload>,
+    /// Those of a new delta.
+    pub bases: Vec<BlockRef>,
     pub standing: Standing,
     /// It is one of the [`own_changes`].
     pub is_own: bool,
@@ -58,8 +60,10 @@ pub(crate) struct Encoded {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// The block has a receipt from the base, or is a delta that has just been written.
+    /// The block has a receipt from the base.
     Proven,
+    /// The block is a new delta, for which no other client looks. It may go to any home.
+    Delta,
     /// An earlier backup has the block at this address.
     Fixed,
     /// The block is at the home of its own hash, and may go to any other.
@@ -71,8 +75,6 @@ pub(crate) enum Standing {
 pub(crate) struct Run {
     pub blocks: Vec<Encoded>,
     pub share: OwnedSemaphorePermit,
-    /// Where the backup's latest deltas have gone.
-    pub home_of_deltas: Option<Home>,
 }
 
 /// Several batches use it at once.
@@ -99,15 +101,19 @@ impl<'a> Encoder<'a> {
         for proof in std::mem::take(&mut batch.proofs) {
             proven.add(proof.derive(upload).await?);
         }
-        let _renewed = self.deltas.write(&mut batch, &mut proven).await?;
-        self.query_deltas(&mut batch, &mut proven).await?;
+        let deltas = self.deltas.make(&mut batch, &proven).await?;
+        self.query_deltas(&mut batch, &mut proven, &deltas).await?;
         let unproven = batch.segments.iter_mut().filter(|segment| proven.twin_of(segment).is_none());
-        self.seal_all(Vec::from_iter(unproven), |block| proven.has(block)).await;
+        self.seal_all(Vec::from_iter(unproven), |block| proven.has(block) || deltas.contains_key(block)).await;
 
         let own = own_changes(batch.leaves());
-        let settle = |leaf: &mut Leaf| Some(self.notebook?.settle(*leaf.note.take()?, leaf.child()?, !leaf.is_found()));
+        let settle = |leaf: &mut Leaf| {
+            let child = leaf.child()?;
+            let is_new = !leaf.is_found() || deltas.contains_key(&child.address);
+            Some(self.notebook?.settle(*leaf.note.take()?, child, is_new))
+        };
         let settled = Vec::from_iter(batch.leaves_mut().filter_map(settle));
-        let (mut blocks, freed) = self.blocks_of(batch.segments, batch.offset, &proven);
+        let (mut blocks, freed) = self.blocks_of(batch.segments, batch.offset, &proven, deltas);
         blocks.iter_mut().for_each(|block| block.is_own = own.contains(&block.child.address));
 
         let receipts = Vec::from_iter(blocks.iter().filter_map(|block| proven.get(&block.child.address)));
@@ -119,7 +125,7 @@ impl<'a> Encoder<'a> {
         let permits = |block: &Encoded| 1 + block.payload.as_ref().map_or(0, Payload::held_bytes) / PERMIT_BYTES;
         let mut share = batch.share;
         drop(share.split(share.num_permits().saturating_sub(blocks.iter().map(permits).sum())));
-        Ok((Run { blocks, share, home_of_deltas: self.deltas.home() }, settled))
+        Ok((Run { blocks, share }, settled))
     }
 
     /// Whether the base has the leaf as a delta. Sealing it would give its whole form, which the grid does not have.
@@ -138,11 +144,16 @@ impl<'a> Encoder<'a> {
 
     /// Asks for the unchanged deltas that are not `proven`, as while a supernode fails roll calls. The gateway then gives a
     /// hit only on a delta whose bases it has checked too (R10).
-    async fn query_deltas(&self, batch: &mut Matched, proven: &mut Proven) -> Result<()> {
+    async fn query_deltas(
+        &self,
+        batch: &mut Matched,
+        proven: &mut Proven,
+        new: &BTreeMap<Address, Delta>,
+    ) -> Result<()> {
         let unproven = batch.segments.iter().filter(|segment| proven.twin_of(segment).is_none());
         let deltas = unproven.flat_map(|segment| &segment.leaves).filter(|leaf| self.is_an_unchanged_delta(leaf));
         let mut asked = BTreeSet::from_iter(deltas.filter_map(Leaf::child).map(|delta| delta.address));
-        asked.retain(|delta| !proven.has(delta) && !self.upload.detour.avoids(delta));
+        asked.retain(|delta| !proven.has(delta) && !new.contains_key(delta) && !self.upload.detour.avoids(delta));
         let answers = self.upload.probe(&Vec::from_iter(asked)).await?;
         proven.add(answers.values().filter_map(Answer::receipt).copied());
         for leaf in batch.leaves_mut() {
@@ -156,18 +167,25 @@ impl<'a> Encoder<'a> {
     }
 
     /// Drops all data that need not be sent. Also returns the freed leaves that are not `proven`.
-    fn blocks_of(&self, segments: Vec<Segment>, mut offset: u64, proven: &Proven) -> (Vec<Encoded>, Vec<Freed>) {
+    fn blocks_of(
+        &self,
+        segments: Vec<Segment>,
+        mut offset: u64,
+        proven: &Proven,
+        mut deltas: BTreeMap<Address, Delta>,
+    ) -> (Vec<Encoded>, Vec<Freed>) {
         let block_ref = |child: Child| self.upload.receipts.block_ref(child.address);
         let encoded = |id, child, payload, standing| Encoded {
             id,
             child,
             block_ref: block_ref(child),
             payload,
+            bases: Vec::new(),
             standing,
             is_own: false,
             twin: None,
         };
-        let (mut blocks, mut freed) = (Vec::new(), Vec::new());
+        let (mut blocks, mut freed, new_deltas) = (Vec::new(), Vec::new(), BTreeSet::from_iter(deltas.keys().copied()));
         for segment in segments {
             if let Some(pointer) = proven.twin_of(&segment) {
                 offset = offset.saturating_add(stream_bytes(&segment.leaves));
@@ -181,11 +199,17 @@ impl<'a> Encoder<'a> {
                 let child = leaf.child().expect("a leaf that has not become a delta has been sealed");
                 let standing = match child.address {
                     address if proven.has(&address) => Standing::Proven,
+                    address if new_deltas.contains(&address) => Standing::Delta,
                     address if movable.contains(&address) => Standing::Movable,
                     _ => Standing::Fixed,
                 };
-                let mut payload = None;
+                let (mut payload, mut bases) = (None, Vec::new());
                 match leaf.body {
+                    _ if standing == Standing::Delta => {
+                        if let Some(delta) = deltas.remove(&child.address) {
+                            (payload, bases) = (Some(delta.payload), delta.bases);
+                        }
+                    }
                     Body::Payload(own) if standing != Standing::Proven => payload = Some(own),
                     Body::Freed if standing == Standing::Fixed => {
                         freed.push(Freed { child, block_ref: block_ref(child), offset });
@@ -194,13 +218,17 @@ impl<'a> Encoder<'a> {
                 }
                 // A few new leaves must not keep the source's large buffers alive while they wait for more.
                 payload.iter_mut().filter(|_| !proven.is_empty()).for_each(Payload::detach);
-                blocks.push(encoded(leaf.id, child, payload, standing));
+                blocks.push(Encoded { bases, ..encoded(leaf.id, child, payload, standing) });
                 offset = offset.saturating_add(child.subtree.bytes);
             }
             blocks.last_mut().into_iter().for_each(|last| last.twin = segment.twin);
         }
         (blocks, freed)
     }
+}
+
+pub(crate) fn has_new_deltas(blocks: &[Encoded]) -> bool {
+    blocks.iter().any(|block| block.standing == Standing::Delta)
 }
 
 /// The new ones among consecutive `leaves` that no other client is likely to have: this series of backups wrote the leaves on both

@@ -6,7 +6,7 @@ use gridvault_block::{Address, Child, Receipt};
 
 use crate::put::base::Segment;
 
-/// They are derived from the base's, or are those of deltas.
+/// They are derived from the base's, or are those of its deltas.
 #[derive(Default)]
 pub(crate) struct Proven(BTreeMap<Address, Receipt>);
 
@@ -25,10 +25,6 @@ impl Proven {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
-        self.0.values().copied()
     }
 
     /// The pointer block that stands for all of the `segment`, if it has a receipt.

@@ -18,6 +18,9 @@
 //! So a leaf is seldom stored more than twice: once in a bundle, and once at its own home. While wave after wave finds
 //! nothing, as a database's do, the stream counts as *private*, only its heads are asked for, and its bundles end by
 //! their bytes.
+//!
+//! A wave with deltas is like no other client's. So its bundles end by their bytes too, the client's own changes never go by
+//! their own hashes, and the deltas go with the last bundle.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,7 +35,7 @@ use super::placed::{Lookup, Placed};
 use crate::{
     Chunking, Result,
     chunking::is_run_of_one_byte,
-    put::encode::{Encoded, Standing},
+    put::encode::{Encoded, Standing, has_new_deltas},
     upload::{NewLeaf, Upload},
 };
 
@@ -72,6 +75,8 @@ pub(super) struct Homes<'a> {
     /// The home for new pointer blocks over bundles, and how many more it takes.
     for_pointers: Option<(Home, usize)>,
     last_bundle: Option<Home>,
+    /// The present wave has new deltas.
+    has_deltas: bool,
     /// The stream's length, up to the end of the present wave.
     stream_bytes: u64,
 }
@@ -99,6 +104,7 @@ impl<'a> Homes<'a> {
             unshared_leaves: 0,
             for_pointers: None,
             last_bundle: None,
+            has_deltas: false,
             stream_bytes: 0,
         }
     }
@@ -111,7 +117,8 @@ impl<'a> Homes<'a> {
             // So that it is cut as by a client that has found the rest stored.
             self.unshared_leaves = 0;
         }
-        blocks.iter_mut().for_each(|block| block.is_own &= is_short);
+        self.has_deltas = has_new_deltas(&blocks);
+        blocks.iter_mut().for_each(|block| block.is_own &= is_short || self.has_deltas);
         let (mut chosen, mut leaves, mut offset) = (Choices::new(), Vec::new(), 0u64);
         for Encoded { child, payload, standing, is_own, .. } in &blocks {
             if *standing == Standing::Movable
@@ -134,11 +141,18 @@ impl<'a> Homes<'a> {
         if leaves.len() < fewest && !is_small_and_new {
             leaves.retain(|leaf| leaf.is_own);
         }
-        if leaves.len() > 1 {
+        if leaves.len() > usize::from(!self.has_deltas) {
             hits = self.bundle(&blocks, &leaves, fewest, &mut chosen).await?;
         }
+        let choices = leaves.iter().rev().filter_map(|leaf| chosen.get(&leaf.own.hash()));
+        let bundle = choices.filter(|(_, lookup)| *lookup == Lookup::Bundled).map(|(home, _)| *home).next();
+        let delta = blocks.iter().find(|block| block.standing == Standing::Delta);
+        self.last_bundle = bundle.or(delta.map(|delta| delta.child.address.home())).or(self.last_bundle);
 
         let place = |block: Encoded| {
+            if let (Standing::Delta, Some(home)) = (block.standing, bundle) {
+                return Placed::moved(block, home, Lookup::Bundled);
+            }
             if block.standing != Standing::Movable {
                 return Placed::staying(block);
             }
@@ -169,10 +183,10 @@ impl<'a> Homes<'a> {
     }
 
     /// A change can move the end of a segment, so that the next one has only leaves of the base and yet is new. What is written
-    /// for it in a private stream is this client's own too, and goes with the last bundle.
+    /// for it in a private stream, or beside deltas, is this client's own too, and goes with the last bundle.
     pub fn for_regrouped(&self, children: &[Placed]) -> Option<Home> {
         let is_of_base = |it: &Placed| it.lookup == Lookup::InBase && it.child.subtree.height.is_leaf();
-        self.last_bundle.filter(|_| self.is_private() && children.iter().all(is_of_base))
+        self.last_bundle.filter(|_| (self.is_private() || self.has_deltas) && children.iter().all(is_of_base))
     }
 
     fn recent_home(&self, address: Address) -> Option<Home> {
@@ -237,12 +251,11 @@ impl<'a> Homes<'a> {
             }
         }
         let is_far = far_from(distance, leaves.iter().filter(|leaf| shared.contains(&leaf.own.hash())));
-        if shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest {
-            self.last_bundle = heads.last().map(Address::home);
-            for (bundle, head) in bundles.iter().zip(heads) {
-                let far = bundle.iter().filter(&is_far);
-                chosen.extend(far.map(|leaf| (leaf.own.hash(), (head.home(), Lookup::Bundled))));
-            }
+        let bundles_the_far = shared.is_empty() || leaves.iter().filter(&is_far).count() >= fewest;
+        for (bundle, head) in bundles.iter().zip(heads) {
+            let kept =
+                bundle.iter().filter(|leaf| (self.has_deltas && leaf.is_own) || (bundles_the_far && is_far(leaf)));
+            chosen.extend(kept.map(|leaf| (leaf.own.hash(), (head.home(), Lookup::Bundled))));
         }
         chosen.extend(hits.iter().map(|hit| (hit.address.hash(), (hit.address.home(), Lookup::Due))));
         Ok(hits)
@@ -257,7 +270,7 @@ impl<'a> Homes<'a> {
         let (mut bundles, mut start, mut bytes) = (Vec::new(), 0, 0);
         for (end, leaf) in (1..).zip(leaves) {
             bytes += leaf.bytes;
-            let is_full = match self.is_private() {
+            let is_full = match self.is_private() || self.has_deltas {
                 true => bytes >= enough,
                 false => !self.is_small && self.chunking().ends_pointer(end - start, leaf.own.hash()),
             };

@@ -34,21 +34,22 @@ impl<'a> Placer<'a> {
         Self { upload, homes, home_of_deltas: None }
     }
 
-    /// Places the blocks of a wave, which may be the stream's last.
-    pub async fn wave(
-        &mut self,
-        mut blocks: Vec<Encoded>,
-        home_of_deltas: Option<Home>,
-        is_last: bool,
-    ) -> Result<Vec<Placed>> {
-        self.home_of_deltas = home_of_deltas.or(self.home_of_deltas);
+    /// Places the blocks of a wave, which may be the stream's last. Its deltas share a home.
+    pub async fn wave(&mut self, mut blocks: Vec<Encoded>, is_last: bool) -> Result<Vec<Placed>> {
+        let mut home_of_deltas = None;
+        for delta in blocks.iter_mut().filter(|block| block.standing == Standing::Delta) {
+            move_to(delta, *home_of_deltas.get_or_insert(delta.child.address.home()));
+        }
         for block in blocks.iter_mut().filter(|block| block.standing != Standing::Proven) {
             move_to(block, self.upload.detour.around(block.child.address).home());
         }
-        match &mut self.homes {
-            Some(homes) => homes.place(blocks, is_last).await,
-            None => Ok(blocks.into_iter().map(Placed::staying).collect()),
-        }
+        let placed = match &mut self.homes {
+            Some(homes) => homes.place(blocks, is_last).await?,
+            None => blocks.into_iter().map(Placed::staying).collect(),
+        };
+        let delta = placed.iter().find(|block| !block.bases.is_empty());
+        self.home_of_deltas = delta.map(|delta| delta.child.address.home()).or(self.home_of_deltas);
+        Ok(placed)
     }
 
     /// For a leaf that belongs to no wave.

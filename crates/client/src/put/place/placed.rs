@@ -19,6 +19,8 @@ pub(crate) struct Placed {
     pub block_ref: BlockRef,
     /// A leaf's data, until it is known whether the grid has the leaf. `None` for other blocks.
     pub payload: Option<Payload>,
+    /// Those of a new delta.
+    pub bases: Vec<BlockRef>,
     pub lookup: Lookup,
     /// No other client is likely to have it.
     pub is_own: bool,
@@ -35,7 +37,7 @@ pub(crate) enum Lookup {
     InBase,
     /// A probe has just found the block missing.
     Missing,
-    /// The block is in a new bundle, and is taken to be missing.
+    /// The block is a new delta or in a new bundle, and is taken to be missing.
     Bundled,
 }
 
@@ -43,13 +45,17 @@ impl Placed {
     /// For a block that is no leaf of the stream, or no new one.
     pub fn new(upload: &Upload<'_>, child: Child, payload: Option<Payload>, lookup: Lookup) -> Self {
         let block_ref = upload.receipts.block_ref(child.address);
-        Self { id: None, child, block_ref, payload, lookup, is_own: false, twin: None }
+        Self { id: None, child, block_ref, payload, bases: Vec::new(), lookup, is_own: false, twin: None }
     }
 
     /// Leaves the block at its address.
-    pub(super) fn staying(Encoded { id, child, block_ref, payload, standing, is_own, twin }: Encoded) -> Self {
-        let lookup = if standing == Standing::Proven { Lookup::InBase } else { Lookup::Due };
-        Self { id, child, block_ref, payload, lookup, is_own, twin }
+    pub(super) fn staying(Encoded { id, child, block_ref, payload, bases, standing, is_own, twin }: Encoded) -> Self {
+        let lookup = match standing {
+            Standing::Proven => Lookup::InBase,
+            Standing::Delta => Lookup::Bundled,
+            Standing::Fixed | Standing::Movable => Lookup::Due,
+        };
+        Self { id, child, block_ref, payload, bases, lookup, is_own, twin }
     }
 
     pub(super) fn moved(mut block: Encoded, home: Home, lookup: Lookup) -> Self {

@@ -13,12 +13,17 @@ use tokio::{
 
 use crate::{
     Options,
-    put::{encode::Run, scan::batcher::LINGER},
+    put::{
+        encode::{Run, has_new_deltas},
+        scan::batcher::LINGER,
+    },
 };
 
 /// A wave spans at most about this many segments, which is 128 MiB of the stream. Changes that are further apart have
 /// little to do with each other: in one bundle, the shared ones would be hidden among the client's own.
 const SEGMENTS_IN_WAVE: u64 = 32;
+/// A wave with deltas has changes of the client's own anyway, and spans up to 512 MiB.
+const SEGMENTS_WITH_DELTAS: u64 = 128;
 
 /// Under grouped placement, a wave that is not full is sent only once its source has been idle for this long. Small waves
 /// find less of what other clients have stored, so a source that is merely slow must not make them.
@@ -46,15 +51,19 @@ impl Waves {
         let Some(mut wave) = self.runs.recv().await else { return (None, true) };
         let (options, is_first) = (self.options, std::mem::take(&mut self.is_first));
         let (due, mut new, mut bytes) = (Instant::now() + LINGER, new_leaves(&wave), stream_bytes(&wave));
-        let longest = SEGMENTS_IN_WAVE * options.chunking.mean_segment_bytes();
+        let mut has_deltas = has_new_deltas(&wave.blocks);
+        let longest = |has_deltas| {
+            options.chunking.mean_segment_bytes() * if has_deltas { SEGMENTS_WITH_DELTAS } else { SEGMENTS_IN_WAVE }
+        };
         let filled = std::mem::take(&mut self.filled);
-        while filled + wave.share.num_permits() < options.wave_permits() && bytes < longest {
+        while filled + wave.share.num_permits() < options.wave_permits() && bytes < longest(has_deltas) {
             let next = match self.placement {
                 Placement::Exact => timeout_at(due, self.runs.recv()).await,
                 // A crowd of slow sources would otherwise leave the grid idle for ten seconds, and then all send at once.
                 _ if is_first && new == wave.blocks.len() => timeout(LINGER, self.runs.recv()).await,
                 _ if new >= options.chunking.mean_children() => timeout(IDLE, self.runs.recv()).await,
-                _ if self.hides_deltas(&wave) => timeout(IDLE, self.runs.recv()).await,
+                // No unfinished root can keep deltas until they are written.
+                _ if self.is_resumable && has_deltas => timeout(IDLE, self.runs.recv()).await,
                 // However long the source is idle, leaves wait until there are enough for a bundle.
                 _ => Ok(self.runs.recv().await),
             };
@@ -65,17 +74,11 @@ impl Waves {
             let Some(run) = next else { return (Some(wave), true) };
             new += new_leaves(&run);
             bytes += stream_bytes(&run);
+            has_deltas |= has_new_deltas(&run.blocks);
             wave.blocks.extend(run.blocks);
             wave.share.merge(run.share);
-            wave.home_of_deltas = run.home_of_deltas.or(wave.home_of_deltas);
         }
         (Some(wave), false)
-    }
-
-    /// Deltas are stored before their wave is passed on, and no unfinished root can keep them until then.
-    fn hides_deltas(&self, wave: &Run) -> bool {
-        let mut heights = wave.blocks.iter().map(|block| block.child.subtree.height);
-        self.is_resumable && wave.home_of_deltas.is_some() && heights.any(|it| it.is_leaf() && it.has_deltas())
     }
 }
 

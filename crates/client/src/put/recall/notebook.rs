@@ -6,7 +6,7 @@
 //!
 //! 1. The scan finds the leaf's entry, or else takes its sums and finds the leaves that it resembles.
 //! 2. The base says where those are stored. So a delta builds only on what a present version holds.
-//! 3. The encoder has `recipe` choose its bases, and stores it once they have receipts. If anything is amiss, it stays whole.
+//! 3. The encoder has `recipe` choose its bases, and makes the delta once they have receipts. If anything is amiss, it stays whole.
 //! 4. The note becomes an entry of tonight's file.
 
 use std::{
@@ -45,8 +45,8 @@ const FEATURES: usize = 4;
 const MAX_ALIKE: usize = 4;
 /// A leaf that gives less than this part of a delta is not worth its reader's time.
 const LEAST_SHARE: u32 = 16;
-/// The entries that may wait to learn who wrote their leaves. They stand for 256 MiB, and take 1.
-const MAX_WAITING: usize = 4096;
+/// The entries that may wait to learn who wrote their leaves. They stand for 1 GiB, and take 4 MiB.
+const MAX_WAITING: usize = 16 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -146,7 +146,7 @@ pub(crate) struct Notebook {
     /// The cache has no room for more, so no more sums are taken.
     is_full: AtomicBool,
     waiting: Mutex<VecDeque<Settled>>,
-    /// For each new leaf among those, whether it has been written.
+    /// For each new leaf among those, the home at which it has been written.
     written: Arc<Watched>,
     /// The files of an earlier key, whose place tonight's take.
     superseded: Option<[String; 2]>,
@@ -307,13 +307,17 @@ impl Notebook {
     fn file_entries(&self, max_waiting: usize) {
         let (mut waiting, mut writer) = (self.waiting.lock(), self.writer.lock());
         let is_ready =
-            |it: &Settled| !it.is_new || self.written.lock().get(&it.entry.child.address.hash()) != Some(&false);
+            |it: &Settled| !it.is_new || self.written.lock().get(&it.entry.child.address.hash()) != Some(&None);
         while (waiting.len() > max_waiting || waiting.front().is_some_and(is_ready))
             && let Some((Settled { mut entry, is_new, .. }, (writer, usage))) = waiting.pop_front().zip(writer.as_mut())
         {
             if is_new {
-                Arc::make_mut(&mut entry).is_private =
-                    self.written.lock().remove(&entry.child.address.hash()) == Some(true);
+                let Entry { child, is_private, .. } = Arc::make_mut(&mut entry);
+                let (home, is_delta) =
+                    (self.written.lock().remove(&child.address.hash()).flatten(), child.subtree.height.has_deltas());
+                *is_private = home.is_some() || is_delta;
+                // A delta is asked for at this address while the base's pointer blocks are out of reach.
+                child.address = home.filter(|_| is_delta).map_or(child.address, |home| child.address.at(home));
             }
             entry.sums.inspect(|place| usage.count(*place));
             writer.push(entry);

@@ -30,6 +30,7 @@ pub(super) fn fits_in_a_commit(upload: &Upload<'_>, leaves: &[NewLeaf], parents:
     let (client, bytes) = (upload.client(), leaves.iter().map(|leaf| leaf.payload.held_bytes()).sum::<usize>());
     bytes <= client.writes.limit(client).min(client.options.write_bytes / 2)
         && leaves.len() < MAX_CARRIED
+        && leaves.iter().all(|leaf| leaf.bases.is_empty())
         && parents.len() <= 1
 }
 
@@ -41,7 +42,7 @@ impl Held {
             return None;
         }
         upload.progress.new.add(leaves.iter().map(|leaf| leaf.payload.stream_bytes()).sum());
-        let compress = |leaf: NewLeaf| Outgoing::leaf(leaf.address, Vec::new(), leaf.payload);
+        let compress = |leaf: NewLeaf| Outgoing::leaf(leaf.address, leaf.payload);
         let leaves = upload.client().host.compute(move || leaves.into_iter().map(compress).collect()).await;
         let carried = Carried { leaves, parents };
         upload.progress.sent.add(carried.blocks(upload).iter().map(NewBlock::weight).sum::<usize>() as u64);

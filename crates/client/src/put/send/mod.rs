@@ -235,7 +235,7 @@ fn claim_missing(parents: &mut [Parent], share: &mut Option<OwnedSemaphorePermit
         let payload = child.payload.take().filter(|_| child.block_ref.claim())?;
         let share =
             spare.as_mut().and_then(|spare| spare.split(spare.num_permits().min(payload.held_bytes() / PERMIT_BYTES)));
-        Some(NewLeaf { address: child.block_ref.address, payload, share })
+        Some(NewLeaf { address: child.block_ref.address, payload, bases: std::mem::take(&mut child.bases), share })
     };
     parents.iter_mut().flat_map(|parent| &mut parent.children).filter_map(claim).collect()
 }
