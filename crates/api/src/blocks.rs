@@ -60,6 +60,9 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn admit(&self, intent: WriteIntent) -> Result<AdmitOutcome>;
 
     /// Returns once every block is durable on 12 nodes. After an error, any of the blocks may or may not be stored.
+    ///
+    /// A [`Receipt::blank`] may stand for a child that is a pointer block, comes earlier in `blocks`, and has the same home
+    /// as its parent (R1).
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>>;
 
     /// Exchanges unexpired receipts for receipts of the current epoch.

@@ -38,7 +38,7 @@ pub use blocks::{
     MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_READ_BYTES, MAX_WRITE_BYTES, MAX_WRITE_COST, NewBlock, Pace, Placement,
     QueryIntent, ReadIntent, Reserve, SMALL_WRITE_BYTES, StoredBlock, TRANSFER_TIMEOUT, WriteIntent,
 };
-pub use carried::{MAX_CARRIED, write_carried};
+pub use carried::{MAX_CARRIED, write_by_levels, write_carried};
 pub use digest::{Day, Digest, Digests};
 pub use displacement::{Displacement, MAX_DISPLACED, MAX_SUCCESSORS, VersionName};
 pub use domain::{

@@ -48,6 +48,10 @@ impl Receipt {
         Self { address, domain: Domain::default(), subtree, epoch, mac: [0; 16] }
     }
 
+    pub fn is_blank(&self) -> bool {
+        self.mac == [0; 16]
+    }
+
     /// The block as a parent that is written with this receipt describes it.
     pub fn child(&self) -> Child {
         Child { address: self.address, subtree: self.subtree }

@@ -145,6 +145,8 @@ pub struct BlockWrite {
     pub address: Address,
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,
+    /// The children that have no receipts. They must be earlier blocks of the same [`Write`] (R1).
+    pub unproven: Vec<Address>,
     pub data: BlockData,
 }
 

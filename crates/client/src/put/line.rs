@@ -205,8 +205,8 @@ impl<'a> Line<'a> {
         loop {
             let (run, is_last) = waves.next().await;
             let (blocks, share) = match run {
-                Some(run) => (placer.wave(run.blocks, is_last).await?, Some(run.share)),
-                None => (placer.wave(Vec::new(), is_last).await?, None),
+                Some(run) => (placer.wave(run.blocks, run.above, is_last).await?, Some(run.share)),
+                None => (placer.wave(Vec::new(), Vec::new(), is_last).await?, None),
             };
             let (wave, top) = tree.add(blocks, share, is_last, &mut placer);
             drop(to_send.send(wave));

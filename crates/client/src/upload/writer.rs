@@ -66,6 +66,14 @@ impl Outgoing {
         Self(NewBlock { address, children, compressed: Compressed::new(&Bytes::new()) })
     }
 
+    pub fn address(&self) -> Address {
+        self.0.address
+    }
+
+    pub fn weight(&self) -> usize {
+        self.0.weight()
+    }
+
     pub fn into_block(self) -> NewBlock {
         self.0
     }

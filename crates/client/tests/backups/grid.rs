@@ -302,11 +302,18 @@ impl BlockApi for Door {
         self.carry(blocks.iter().map(NewBlock::weight).sum()).await?;
         let write_time = self.grid.state().write_time;
         tokio::time::sleep(write_time).await;
-        let store = |state: &mut State, block| {
-            let receipt = state.store(block)?;
+        let store = |state: &mut State, index: usize| {
+            let mut block = blocks[index].clone();
+            for child in block.children.iter_mut().filter(|child| child.is_blank()) {
+                let is_it =
+                    |earlier: &NewBlock| earlier.address == child.address && earlier.compressed.bytes.is_empty();
+                assert!(blocks[..index].iter().any(is_it) && child.address.home() == block.address.home());
+                *child = state.receipt(child.address).unwrap();
+            }
+            let receipt = state.store(&block)?;
             Ok(if state.misnames { Receipt { address: Address([0; 32]), ..receipt } } else { receipt })
         };
-        self.serve("write", |state| blocks.iter().map(|block| store(state, block)).collect()).await
+        self.serve("write", |state| (0..blocks.len()).map(|index| store(state, index)).collect()).await
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {

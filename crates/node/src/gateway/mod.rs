@@ -33,14 +33,17 @@ mod tickets;
 mod trails;
 mod walk;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Grant, GridInfo, GridTime, IsAwaited,
     Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_WRITE_BYTES, MAX_WRITE_COST,
     NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Root, RootRequest, RootTicket, SignedTime, Status,
-    StoredBlock, TokenKey, Version, WriteIntent,
+    StoredBlock, TokenKey, Version, WriteIntent, write_by_levels,
 };
 use gridvault_block::{Address, BadBlock, Block, Child, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -153,8 +156,13 @@ impl Gateway {
     }
 
     /// Checks a new block's size and its children's receipts, and returns the block in the form that its leader takes.
-    /// Its hash is checked later.
-    fn check_block(&self, map: &Map, NewBlock { address, children, compressed }: NewBlock) -> Result<BlockWrite> {
+    /// Its hash is checked later. `earlier` has the pointer blocks that come before it in its write.
+    fn check_block(
+        &self,
+        map: &Map,
+        NewBlock { address, mut children, compressed }: NewBlock,
+        earlier: &mut BTreeMap<Address, Subtree>,
+    ) -> Result<BlockWrite> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
@@ -164,13 +172,22 @@ impl Gateway {
         if compressed.data_bytes > 0 && !compressed.is_sealed() && map.domains.of(self.grant.domain).requires_secret {
             return Err(Error::needs_secret());
         }
+        // R1: the two will be in one batch. A child with data will not do, since a batch may outlast its fragments (R6).
+        let is_earlier = |child: &mut Receipt| {
+            child.is_blank()
+                && child.address.home() == address.home()
+                && earlier.get(&child.address) == Some(&child.subtree)
+        };
+        let unproven = Vec::from_iter(children.extract_if(.., is_earlier).map(|child| child.address));
+        earlier.extend(compressed.bytes.is_empty().then_some((address, subtree)));
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
-        let children = (!children.is_empty()).then(|| described.into());
+        let children = (!described.is_empty()).then(|| described.into());
         Ok(BlockWrite {
             address,
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,
+            unproven,
             data: BlockData::Unverified(compressed),
         })
     }
@@ -333,7 +350,16 @@ impl BlockApi for Gateway {
         let charged =
             |block: &NewBlock| block.compressed.bytes.len() as u64 + index_bytes(1, block.children.len() as u64);
         let charged_bytes = blocks.iter().map(charged).sum();
-        let uploads = blocks.into_iter().map(|block| self.check_block(&map, block)).collect::<Result<Vec<_>>>()?;
+        let mut earlier = BTreeMap::new();
+        let uploads = blocks.iter().map(|block| self.check_block(&map, block.clone(), &mut earlier));
+        let uploads = uploads.collect::<Result<Vec<_>>>()?;
+        // A home lies in several supernodes once their prefixes are longer than it is.
+        let prefix = |block: &Address| map.supernode_of(block).map(|supernode| supernode.prefix);
+        if uploads.iter().any(|it| it.unproven.iter().any(|child| prefix(child) != prefix(&it.address))) {
+            let written = write_by_levels(self, blocks, pace).await?;
+            return Ok(uploads.iter().map(|upload| written[&upload.address]).collect());
+        }
+        drop(blocks);
         let decompressed: usize = uploads.iter().map(|upload| upload.data.unverified_bytes()).sum();
         if decompressed > MAX_DECOMPRESSED_BYTES {
             let why = format!(

@@ -26,6 +26,7 @@ mod lost_lists;
 mod majorities;
 mod mirror;
 mod old_copies;
+mod one_batch;
 mod packed;
 mod presumed_lost;
 mod probation;

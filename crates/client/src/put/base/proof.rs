@@ -24,6 +24,12 @@ pub(crate) struct Proof {
 }
 
 impl Proof {
+    /// Those of its blocks whose children are pointer blocks too.
+    pub fn upper_pointers(&self) -> impl Iterator<Item = Address> {
+        let is_upper = |node: &&Arc<Node>| node.block.children.iter().any(|child| !child.subtree.height.is_leaf());
+        self.nodes.values().filter(is_upper).map(|node| node.part.child.address)
+    }
+
     /// Returns the receipts of the children of the proof's blocks, or nothing if the gateway will not derive them.
     pub async fn derive(&self, upload: &Upload<'_>) -> Result<Vec<Receipt>> {
         // Whatever is beyond the limits of one call is queried instead.

@@ -75,6 +75,8 @@ pub(crate) enum Standing {
 pub(crate) struct Run {
     pub blocks: Vec<Encoded>,
     pub share: OwnedSemaphorePermit,
+    /// The base's pointer blocks above these segments. Those that the stream comes to have too keep their homes.
+    pub above: Vec<Address>,
 }
 
 /// Several batches use it at once.
@@ -98,6 +100,7 @@ impl<'a> Encoder<'a> {
     /// Returns the batch's blocks, and the entries that the notebook is to remember for them.
     pub async fn encode(&self, mut batch: Matched) -> Result<(Run, Vec<Settled>)> {
         let (upload, mut proven) = (self.upload, Proven::default());
+        let above = Vec::from_iter(batch.proofs.iter().flat_map(|proof| proof.upper_pointers()));
         for proof in std::mem::take(&mut batch.proofs) {
             proven.add(proof.derive(upload).await?);
         }
@@ -125,7 +128,7 @@ impl<'a> Encoder<'a> {
         let permits = |block: &Encoded| 1 + block.payload.as_ref().map_or(0, Payload::held_bytes) / PERMIT_BYTES;
         let mut share = batch.share;
         drop(share.split(share.num_permits().saturating_sub(blocks.iter().map(permits).sum())));
-        Ok((Run { blocks, share }, settled))
+        Ok((Run { blocks, share, above }, settled))
     }
 
     /// Whether the base has the leaf as a delta. Sealing it would give its whole form, which the grid does not have.

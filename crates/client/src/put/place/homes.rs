@@ -57,6 +57,8 @@ const SHORT_SEGMENTS: u64 = 8;
 const SPILL_DISTANCE: u64 = 3;
 /// But within no more than about `1 / N` of the stream so far, or one shared leaf would scatter all of a short one.
 const SPILL_SHARE: u64 = 8;
+/// A home takes this many parents' worth of pointer blocks, which is 1 GiB of new data.
+const POINTERS_AT_HOME: usize = 4;
 /// A bundle tries this many leaves as its head, if their homes are stalled.
 const MAX_HEADS: usize = 4;
 /// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
@@ -170,13 +172,13 @@ impl<'a> Homes<'a> {
         Ok(placed)
     }
 
-    /// The home of a new pointer block, if it is not to go by its own hash. One over this client's own leaves
-    /// joins its neighbours, so that the next backup reads them in one call. A small stream could not find it there again.
+    /// The home of a new pointer block, if it is not to go by its own hash. One over this client's own blocks
+    /// joins its neighbours of all levels, so that they are written in one batch and read in one call. A small stream could not find it there again.
     pub fn for_pointer(&mut self, children: &[Placed]) -> Option<Home> {
         let is_delta = |height: Height| height.is_leaf() && height.has_deltas();
         let is_own = |it: &&Placed| it.is_own || it.lookup == Lookup::Bundled || is_delta(it.child.subtree.height);
         let own = children.iter().find(is_own).filter(|_| !self.is_small).map(|it| it.child.address.home());
-        let fresh = (own.or_else(|| self.for_regrouped(children))?, self.chunking().mean_children());
+        let fresh = (own.or_else(|| self.for_regrouped(children))?, POINTERS_AT_HOME * self.chunking().mean_children());
         let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
         self.for_pointers = Some((home, room - 1));
         Some(home)

@@ -7,8 +7,10 @@ mod homes;
 pub(crate) mod placed;
 pub(crate) mod waves;
 
+use std::collections::BTreeMap;
+
 use gridvault_api::Placement;
-use gridvault_block::{Child, Home, Subtree};
+use gridvault_block::{Address, Child, ContentHash, Home, Subtree};
 
 use self::{
     homes::Homes,
@@ -26,16 +28,19 @@ pub(crate) struct Placer<'a> {
     /// `None` under exact placement.
     homes: Option<Homes<'a>>,
     home_of_deltas: Option<Home>,
+    /// The homes of the base's upper pointer blocks, of which there is one for each 256 MiB.
+    above: BTreeMap<ContentHash, Home>,
 }
 
 impl<'a> Placer<'a> {
     pub fn new(upload: &'a Upload<'a>, placement: Placement, is_small: bool) -> Self {
         let homes = (placement == Placement::Grouped).then(|| Homes::new(upload, is_small));
-        Self { upload, homes, home_of_deltas: None }
+        Self { upload, homes, home_of_deltas: None, above: BTreeMap::new() }
     }
 
     /// Places the blocks of a wave, which may be the stream's last. Its deltas share a home.
-    pub async fn wave(&mut self, mut blocks: Vec<Encoded>, is_last: bool) -> Result<Vec<Placed>> {
+    pub async fn wave(&mut self, mut blocks: Vec<Encoded>, above: Vec<Address>, is_last: bool) -> Result<Vec<Placed>> {
+        self.above.extend(above.iter().map(|pointer| (pointer.hash(), pointer.home())));
         let mut home_of_deltas = None;
         for delta in blocks.iter_mut().filter(|block| block.standing == Standing::Delta) {
             move_to(delta, *home_of_deltas.get_or_insert(delta.child.address.home()));
@@ -75,8 +80,10 @@ impl<'a> Placer<'a> {
     pub fn pointer(&mut self, pointer: Child, children: &[Placed]) -> Placed {
         let last_leaf = children.iter().rfind(|child| child.child.subtree != Subtree::LIST);
         let in_base = last_leaf.and_then(|last| last.twin).map(|twin| twin.pointer.address.home());
-        let home = in_base.or_else(|| self.homes.as_mut()?.for_pointer(children));
-        self.at(pointer, home.unwrap_or(pointer.address.home()), None, Lookup::Due)
+        let in_base = in_base.or_else(|| self.above.get(&pointer.address.hash()).copied());
+        let own = if in_base.is_none() { self.homes.as_mut().and_then(|it| it.for_pointer(children)) } else { None };
+        let home = in_base.or(own).unwrap_or(pointer.address.home());
+        Placed { is_own: own.is_some(), ..self.at(pointer, home, None, Lookup::Due) }
     }
 
     fn at(&self, child: Child, home: Home, payload: Option<Payload>, lookup: Lookup) -> Placed {

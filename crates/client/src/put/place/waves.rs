@@ -76,6 +76,7 @@ impl Waves {
             bytes += stream_bytes(&run);
             has_deltas |= has_new_deltas(&run.blocks);
             wave.blocks.extend(run.blocks);
+            wave.above.extend(run.above);
             wave.share.merge(run.share);
         }
         (Some(wave), false)

@@ -144,8 +144,10 @@ impl<'a> Sender<'a> {
     /// Returns once each of the wave's pointer blocks has a receipt.
     async fn store_parents(&self, Wave { mut parents, share: _share, .. }: Wave) -> Result<()> {
         parents.sort_by_key(height);
+        let mut rest = &parents[..];
         for level in parents.chunk_by(|a, b| height(a) == height(b)) {
-            self.store_pointers(level).await?;
+            rest = &rest[level.len()..];
+            self.store_pointers(level, rest).await?;
         }
         Ok(())
     }
@@ -177,14 +179,16 @@ impl<'a> Sender<'a> {
         self.upload.writer.write_leaves(leaves).await
     }
 
-    /// Waits for the receipts of the children of pointer blocks, and then writes the blocks with them (R1).
-    async fn store_pointers(&self, parents: &[Parent]) -> Result<()> {
+    /// Waits for the receipts of the children of pointer blocks, and then writes the blocks with them (R1). Those of the `higher`
+    /// ones that need to wait for nothing else go in the same write.
+    async fn store_pointers(&self, parents: &[Parent], higher: &[Parent]) -> Result<()> {
         for _ in 0..MAX_TRIES {
             let mut blocks = Vec::new();
             for parent in parents.iter().filter(|parent| parent.block_ref.state().receipt().is_none()) {
                 let children = self.receipts(&parent.children).await?;
                 blocks.push(Outgoing::pointer(parent.block_ref.address, children));
             }
+            pointers::add_higher(self.upload, &mut blocks, higher);
             match self.upload.writer.write_blocks(blocks).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
@@ -221,9 +225,12 @@ fn height(parent: &Parent) -> Option<u8> {
 }
 
 /// Whether a query for this block is likely to save more than it costs. A changed segment of the base is not likely to be
-/// stored, and nor is one with a missing leaf.
+/// stored, and nor is one with a missing leaf, or a block above the client's own.
 fn is_worth_a_query(parent: &Parent) -> bool {
-    height(parent) > Some(0) || parent.children.iter().all(|leaf| leaf.lookup == Lookup::Due)
+    match height(parent) {
+        Some(1..) => !parent.children.iter().any(|child| child.is_own && !child.child.subtree.height.is_leaf()),
+        _ => parent.children.iter().all(|leaf| leaf.lookup == Lookup::Due),
+    }
 }
 
 /// Claims and returns the leaves that have no receipt, and frees the data of the others. Of the wave's share, one

@@ -1,6 +1,6 @@
 //! Requests about blocks: deduplication lookups, admission, writes, renewals, and where fragments lie.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridvault_api::{Answer, Error, Pace, Serial};
 use gridvault_block::{Address, Epoch, Receipt, ReceiptKey};
@@ -129,6 +129,7 @@ impl Leader {
         if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
             return Err(Fault::Misdirected);
         }
+        prove_children(uploads, state.epoch())?;
         // A full grid still accepts duplicates, but only within a domain: the addresses have not been verified yet, and
         // the answer must not reveal that another domain has a block.
         let is_stored = |BlockWrite { address, shape, .. }: &BlockWrite| {
@@ -236,6 +237,24 @@ impl Leader {
         }
         Ok(located)
     }
+}
+
+/// R1: a block without a receipt for some child comes after that child, and expires with it. So no batch stores the one
+/// without the other. A child that is a hit has, in effect, a receipt of the present `epoch`.
+fn prove_children(uploads: &mut [BlockWrite], epoch: Epoch) -> Result<(), Fault> {
+    if uploads.iter().all(|upload| upload.unproven.is_empty()) {
+        return Ok(());
+    }
+    let mut earlier = BTreeMap::<Address, Epoch>::new();
+    for BlockWrite { address, oldest_receipt, unproven, .. } in uploads {
+        for child in unproven {
+            let apart = || Fault::NotNow("a block and its child have just been split apart".into());
+            let of_child = *earlier.get(child).ok_or_else(apart)?;
+            *oldest_receipt = Some(oldest_receipt.map_or(of_child, |own| own.min(of_child)));
+        }
+        earlier.insert(*address, oldest_receipt.map_or(epoch, |own| own.min(epoch)));
+    }
+    Ok(())
 }
 
 fn sign(key: &ReceiptKey, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {

@@ -1,0 +1,81 @@
+//! R1: a pointer block that is written in one batch with its parent needs no receipt.
+
+use std::time::Duration;
+
+use gridvault_api::{Error, NewBlock, Pace};
+use gridvault_block::{Child, Compressed, Receipt, Subtree};
+use gridvault_sim::{Leg, ProcessFault, SimGrid};
+use gridvault_wire::{leader::Write, peer::Append};
+
+use crate::{grid, is_offered, leaf, parent_of};
+
+fn blank(grid: &SimGrid, block: &NewBlock) -> Receipt {
+    let children = Vec::from_iter(block.children.iter().map(Receipt::child));
+    let subtree = Subtree::of_block(&block.compressed, &children).unwrap();
+    Receipt::blank(Child { address: block.address, subtree }, grid.epoch())
+}
+
+fn above(grid: &SimGrid, child: &NewBlock) -> NewBlock {
+    let parent = parent_of(blank(grid, child));
+    NewBlock { address: parent.address.at(child.address.home()), ..parent }
+}
+
+fn write(grid: &SimGrid, blocks: &[&NewBlock]) -> Result<Vec<Receipt>, Error> {
+    let blocks = Vec::from_iter(blocks.iter().copied().cloned());
+    grid.call(&grid.peers()[1], async |gateway| gateway.write(blocks, Pace::Prompt).await)
+}
+
+fn new_leaf(grid: &SimGrid) -> NewBlock {
+    let data = grid.data(500);
+    leaf(&data, Compressed::raw(data.clone()))
+}
+
+#[test]
+fn r1_only_an_earlier_pointer_block_at_the_same_home_needs_no_receipt() {
+    let grid = grid();
+    let lowest = parent_of(grid.store(&new_leaf(&grid)).unwrap());
+    let middle = above(&grid, &lowest);
+    let (top, elsewhere) = (above(&grid, &middle), parent_of(blank(&grid, &lowest)));
+    let larger = Receipt { subtree: Subtree { bytes: 501, ..blank(&grid, &lowest).subtree }, ..blank(&grid, &lowest) };
+    let lying = NewBlock { address: parent_of(larger).address.at(lowest.address.home()), ..parent_of(larger) };
+    for refused in [&[&middle][..], &[&middle, &lowest], &[&lowest, &top], &[&lowest, &elsewhere], &[&lowest, &lying]] {
+        assert!(matches!(write(&grid, refused), Err(Error::Invalid(_))));
+    }
+    assert!(!is_offered(&grid, &grid.peers()[0], lowest.address));
+
+    // The lowest is a hit by then.
+    write(&grid, &[&lowest]).unwrap();
+    let root = grid.retain("monday", write(&grid, &[&lowest, &middle, &top]).unwrap()[2]).unwrap().unwrap();
+    (0..4).for_each(|_| grid.collect());
+    assert_eq!(grid.check_trees(&[root]), [gridvault_client::Wholeness::Whole]);
+}
+
+/// Only four peers would get the batch, which would then outlast its fragments.
+#[test]
+fn r1_no_pointer_block_is_a_hit_over_a_leaf_that_was_never_acknowledged() {
+    let grid = grid();
+    let (peers, child) = (grid.peers(), new_leaf(&grid));
+    let (parent, term) = (above(&grid, &child), grid.supernode().term);
+    grid.hold(Leg::Request, |_, append: Append| append.fragments.is_some() && append.shard.slot > 3);
+    drop(grid.begin_write_at(&peers[0], vec![child.clone(), parent.clone()]));
+    grid.wait(Duration::from_millis(100));
+    grid.strike(&peers[..1], ProcessFault::Kill);
+    grid.wait_for_map(|map| map.supernodes.values().all(|it| it.term > term));
+    grid.let_go();
+    grid.wait(Duration::from_secs(60));
+    assert!(!is_offered(&grid, &peers[1], child.address));
+    assert!(!is_offered(&grid, &peers[1], parent.address));
+}
+
+#[test]
+fn r1_a_parent_expires_with_the_child_that_it_comes_with() {
+    let grid = grid();
+    let child = parent_of(grid.store(&new_leaf(&grid)).unwrap());
+    let parent = above(&grid, &child);
+    grid.hold(Leg::Request, |_, _: Write| true);
+    let writing = grid.begin_write_at(&grid.peers()[1], vec![child.clone(), parent.clone()]);
+    (0..2).for_each(|_| grid.collect());
+    grid.let_go();
+    assert!(grid.finish(writing).is_err());
+    assert!(!is_offered(&grid, &grid.peers()[0], parent.address));
+}
