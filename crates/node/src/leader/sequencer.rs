@@ -26,7 +26,10 @@ use gridvault_protocol::{
     state::{Outcome, State},
 };
 use gridvault_wire::Fault;
-use tokio::sync::{oneshot, watch};
+use tokio::{
+    sync::{oneshot, watch},
+    time::timeout,
+};
 
 use super::{
     batch::{Added, Batch, BatchBuilder, Item, contents},
@@ -46,6 +49,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE: Duration = Duration::from_millis(300);
 /// The same while a coordinator is heard. Heartbeats tell it of the last batch, and the next leader asks it.
 const IDLE_WITH_A_COORDINATOR: Duration = Duration::from_secs(60);
+/// So long the batch after a root waits for a proposal, while a coordinator is heard that could replace this leader.
+const AFTER_A_ROOT: Duration = Duration::from_secs(1);
 
 /// A proposal whose items are in the current batch, and which is waiting for its answer.
 struct Taken {
@@ -170,7 +175,7 @@ impl Sequencer {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         let mut backlog = Backlog::default();
         // Only the next batch shows the peers that a root was acknowledged. Until then its key cannot be looked up
-        // without this leader (R7), so that batch follows at once, even if it is empty. Likewise after a
+        // without this leader (R7), so that batch soon follows, even if it is empty. Likewise after a
         // conversion, which `node forget` cannot count on until then.
         let mut is_next_due = false;
         loop {
@@ -190,7 +195,7 @@ impl Sequencer {
                 biased;
                 _ = closing.changed() => continue,
                 proposal = queue.next() => Some(proposal),
-                () = std::future::ready(()), if is_next_due => None,
+                _ = timeout(AFTER_A_ROOT, self.chain.peers.coordinators.until_lost()), if is_next_due => None,
                 () = self.until_idle(), if state.index.has_tail() => None,
             };
             backlog.update(self.backlog());
@@ -216,7 +221,7 @@ impl Sequencer {
 
     async fn until_idle(&self) {
         tokio::time::sleep(IDLE).await;
-        drop(tokio::time::timeout(IDLE_WITH_A_COORDINATOR, self.chain.peers.coordinators.until_lost()).await);
+        drop(timeout(IDLE_WITH_A_COORDINATOR, self.chain.peers.coordinators.until_lost()).await);
     }
 
     /// Makes the new copies of damaged blocks replace the old copies, and returns the blocks that stay unsound.
