@@ -73,6 +73,11 @@ impl Budget {
         *self.busy_until.lock() = Instant::now() + BUSY_FOR;
     }
 
+    /// How long ago the node stopped being busy, or else started.
+    pub fn idle_for(&self) -> Duration {
+        self.busy_until.lock().elapsed()
+    }
+
     pub fn is_busy(&self) -> bool {
         Instant::now() < *self.busy_until.lock()
     }

@@ -31,6 +31,8 @@ pub struct Limits {
     pub hint_from_bytes: u64,
     /// An idle supernode rewrites its new blocks into stripes once they come to this size, which about fills one.
     pub stripe_from_bytes: u64,
+    /// Its leader's node must have taken no backup for this long, since a shorter pause may be one within a night.
+    pub stripe_after: std::time::Duration,
     /// A backup of up to this size has a roll call of its own, if it lies on few disks. A larger one shares the next.
     pub own_roll_call_bytes: u64,
     /// In a grid of more nodes than this, a patient listing first asks the coordinator where to look.
@@ -51,6 +53,7 @@ impl Default for Limits {
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,
             stripe_from_bytes: 4 << 20,
+            stripe_after: std::time::Duration::from_secs(60),
             own_roll_call_bytes: 32 << 20,
             list_all_up_to_nodes: 32,
             write_window_bytes: 32 << 20,

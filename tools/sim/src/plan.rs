@@ -348,7 +348,12 @@ impl Plan {
             racks: dice.within(1..=5),
             coordinators: dice.within(1..=3),
             settings,
-            limits: Limits { hint_from_bytes: 1 << 10, stripe_from_bytes: 8 << 10, ..Shape::default().limits },
+            limits: Limits {
+                hint_from_bytes: 1 << 10,
+                stripe_from_bytes: 8 << 10,
+                stripe_after: std::time::Duration::ZERO,
+                ..Shape::default().limits
+            },
             ..Shape::default()
         };
         let mut activities = swarm(dice, &Activity::ALL);

@@ -42,7 +42,8 @@ pub use self::{
 };
 use crate::{Client, Error, Result, session::Session, tree::Part};
 
-const LONE_WINDOW_BYTES: usize = 96 << 20;
+/// A `get` then stays under 128 MiB, unless its deltas have many bases.
+const LONE_WINDOW_BYTES: usize = 72 << 20;
 
 /// Byte ranges of a stream, delivered in order. Every byte has been verified against the root. Dropping it stops the
 /// read-ahead.

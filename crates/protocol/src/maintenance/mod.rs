@@ -18,7 +18,7 @@ pub use self::{
     conversion::Conversion,
     load::{Gauge, Load},
     scrubbing::ScrubProgress,
-    striping::{fits_half_a_stripe, striped_containers},
+    striping::{sort_for_stripes, striped_containers},
 };
 use crate::{
     QUORUM, SLOTS,
@@ -89,6 +89,8 @@ pub enum MaintenanceTask {
     Rewrite(Vec<ContainerId>),
     /// The same, and give the blocks the parity that their domains have chosen.
     Convert(Vec<ContainerId>, Conversion),
+    /// A rewrite only for the sake of stripes, which groups the blocks by parity and domain.
+    Stripe(Vec<ContainerId>),
     /// Rewrite the blocks that [need a rescue](crate::rescue) from these files: the unconfirmed ones, or else the others.
     Rescue {
         container: ContainerId,
@@ -119,7 +121,7 @@ impl MaintenanceTask {
             | Self::Rescue { container, .. }
             | Self::RecordLostLists { container, .. }
             | Self::FillDamaged { container, .. } => std::slice::from_ref(container),
-            Self::Rewrite(sources) | Self::Convert(sources, _) => sources,
+            Self::Rewrite(sources) | Self::Convert(sources, _) | Self::Stripe(sources) => sources,
             Self::Close | Self::CheckLog(_) | Self::Checkpoint { .. } => &[],
         }
     }

@@ -4,12 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridvault_block::Address;
+
 use super::{MaintenanceTask, TaskPlanner, Urgency};
 use crate::{
     QUORUM, SLOTS,
     erasure::Payload,
     limits::Limits,
-    manifest::ContainerId,
+    manifest::{ContainerId, Location},
     state::State,
     survey::{Finding, Possession},
 };
@@ -17,8 +19,15 @@ use crate::{
 /// A rewrite leaves at most one block of each parity without a neighbour to share a stripe with.
 const MAX_LEFT_OVER: usize = 2;
 
+/// Many domains write at once, and a restore reads one. Within each, the blocks keep their order.
+pub fn sort_for_stripes(blocks: &mut [(Address, Location)], state: &State, limits: &Limits) {
+    blocks.sort_by_cached_key(|(address, Location { payload, .. })| {
+        (payload.parity as u8, !fits_half_a_stripe(payload, limits), state.index.get(address).map(|it| it.shape.domain))
+    });
+}
+
 /// Whether any two such blocks fit into one stripe.
-pub fn fits_half_a_stripe(payload: &Payload, limits: &Limits) -> bool {
+fn fits_half_a_stripe(payload: &Payload, limits: &Limits) -> bool {
     2 * payload.share_bytes() as usize <= limits.stripe_length()
 }
 
@@ -71,6 +80,7 @@ impl TaskPlanner<'_> {
         if !open.is_empty() {
             return vec![MaintenanceTask::Close];
         }
-        self.group_into_rewrites(closed).filter(|task| self.fits(task)).take(self.most_rewrites()).collect()
+        let rewrites = self.group_into_rewrites(closed).filter(|task| self.fits(task)).take(self.most_rewrites());
+        rewrites.map(|task| MaintenanceTask::Stripe(task.containers().to_vec())).collect()
     }
 }

@@ -257,12 +257,12 @@ fn is_one_stripe(grid: &SimGrid) -> bool {
 #[test]
 fn an_idle_grid_stripes_its_new_blocks_once_and_a_busy_one_does_not() {
     let (grid, _) = about_to_stripe();
-    for _ in 0..30 {
+    for _ in 0..10 {
         grid.back_up("trickle", &grid.data(50));
-        grid.wait(Duration::from_secs(1));
+        grid.wait(Duration::from_secs(40));
     }
     assert!(!grid.has_reached("striping at an idle time"));
-    grid.wait(MINUTE);
+    grid.wait(2 * MINUTE);
     assert!(is_one_stripe(&grid));
     let before = leaves(&grid);
 
@@ -280,7 +280,7 @@ fn an_idle_grid_stripes_its_new_blocks_once_and_a_busy_one_does_not() {
 fn r11_striping_that_is_cut_short_holds_nobody_up_and_loses_nothing() {
     let (grid, _) = about_to_stripe();
     grid.hold(Leg::Request, |_, fill: Fill| fill.shard.slot == 5 && !fill.recoded.row.is_empty());
-    grid.wait(Duration::from_secs(15));
+    grid.wait(2 * MINUTE);
     grid.assert_reached("a held request");
     assert!(grid.status().settled && !is_one_stripe(&grid));
     grid.strike(&grid.peers()[..3], ProcessFault::Kill);
@@ -289,7 +289,7 @@ fn r11_striping_that_is_cut_short_holds_nobody_up_and_loses_nothing() {
     grid.let_go();
     grid.blackout();
     grid.settle();
-    grid.wait(MINUTE);
+    grid.wait(2 * MINUTE);
     assert!(is_one_stripe(&grid));
     assert_eq!(grid.restore_all(), Ok(1));
 }

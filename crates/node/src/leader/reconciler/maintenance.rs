@@ -19,9 +19,8 @@ use futures::{
 use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
-    erasure::Payload,
     health::{Event, Filled, Repair},
-    maintenance::{Conversion, MaintenanceTask, Urgency, fits_half_a_stripe},
+    maintenance::{Conversion, MaintenanceTask, Urgency, sort_for_stripes},
     manifest::{ContainerId, Location, Record},
     map::{Membership, Position},
     rescue::Lengths,
@@ -140,6 +139,11 @@ impl Reconciler {
             }
             MaintenanceTask::Reexamine { container, .. } => return self.reexamine(state, *container, &blocks).await,
             MaintenanceTask::Rewrite(_) => self.compact(state, blocks, None).await?,
+            MaintenanceTask::Stripe(_) => {
+                let mut blocks = blocks;
+                sort_for_stripes(&mut blocks, state, &self.limits);
+                self.compact(state, blocks, None).await?;
+            }
             MaintenanceTask::Convert(_, conversion) => self.compact(state, blocks, Some(*conversion)).await?,
             MaintenanceTask::Rescue { container, files, unconfirmed } => {
                 self.rescue_from_short(state, *container, blocks, files, *unconfirmed).await?;
@@ -294,11 +298,6 @@ impl Reconciler {
                 None => copies.push((address, location)),
             }
         }
-        // Many domains write at once, and a restore reads one. Within each, the blocks keep their order.
-        recodings.sort_by_cached_key(|(address, from, parity)| {
-            let is_large = !fits_half_a_stripe(&Payload { parity: *parity, ..from.payload }, &self.limits);
-            (*parity as u8, is_large, state.index.get(address).map(|entry| entry.shape.domain))
-        });
         let priority = Priority { urgency, leaves_room: conversion == Some(Conversion::BothWays) };
         self.rewrite(state, copies, recodings, priority).await
     }

@@ -358,7 +358,9 @@ impl Reconciler {
         striped: &mut BTreeSet<ContainerId>,
         tasks: &mut Vec<MaintenanceTask>,
     ) -> bool {
-        if planner.stripings(tasks, striped, &self.limits).is_empty() {
+        if self.budget.idle_for() < self.limits.stripe_after
+            || planner.stripings(tasks, striped, &self.limits).is_empty()
+        {
             return false;
         }
         let (state, limits) = (state.clone(), self.limits);

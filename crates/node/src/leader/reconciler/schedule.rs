@@ -64,7 +64,7 @@ impl Kind {
             MaintenanceTask::Reexamine { .. } | MaintenanceTask::FillDamaged { .. } => Self::Reexamination,
             MaintenanceTask::OverdueScrub { .. } => Self::OverdueScrub,
             MaintenanceTask::CheckPreviousOwner { .. } => Self::CheckPreviousOwner,
-            MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) => Self::Rewrite,
+            MaintenanceTask::Rewrite(_) | MaintenanceTask::Convert(..) | MaintenanceTask::Stripe(_) => Self::Rewrite,
 
             MaintenanceTask::Rescue { .. } | MaintenanceTask::RecordLostLists { .. } => Self::Fill(Urgency::High),
             MaintenanceTask::Close => Self::Close,
