@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Context;
 use gridvault_api::{Key, Root, Series, SignedTime, Until, Version};
-use gridvault_client::{Client, Error, Naming, Progress, PutOptions, Stored};
+use gridvault_client::{Client, Error, Naming, Options, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
 use gridvault_os::{FileSystem, UncachedFile};
 use indicatif::ProgressBar;
@@ -32,6 +32,8 @@ use crate::{connect::GridArgs, stdio};
 
 /// `put` looks for a file's holes only if they add up to more than this.
 const MIN_SKIPPED_BYTES: u64 = 1 << 20;
+/// Several cores read a file, so it can keep more writes in flight than the usual window holds (journal 3923).
+const FILE_WINDOW_BYTES: usize = 60 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -365,6 +367,7 @@ async fn put_file(
     start: u64,
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
+    let client = &client.with_options(Options { window_bytes: FILE_WINDOW_BYTES, ..client.options() });
     let steady = Arc::new(steady);
     let (stat, kind) = (rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?, FileSystem::of(&file));
     let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat, kind)), stat.st_size as u64);

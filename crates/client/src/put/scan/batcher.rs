@@ -64,7 +64,7 @@ impl<'a> Batcher<'a> {
             filled: 0,
             chunking: options.chunking,
             sealer,
-            window: Arc::new(Semaphore::new(3 * options.wave_permits())),
+            window: Arc::new(Semaphore::new(options.window_permits())),
             wave_permits: options.wave_permits(),
         }
     }
