@@ -167,6 +167,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3700 [Retention's time, and what the changes since 9d180e52 cost](3700-retention-and-the-cost-of-the-changes-since-9d180e52.md)
 - 3922 [The transport's CPU](3922-the-transports-cpu.md)
 - 3923 [What bounds one stream](3923-what-bounds-one-stream.md)
+- 3924 [A segment as one item was not built](3924-a-segment-as-one-item-was-not-built.md)
+- 3925 [Real inputs, by each way in](3925-real-inputs-by-each-way-in.md)
 
 ## Scale
 
