@@ -1,7 +1,7 @@
 //! An incremental backup of a directory: scan the tree, reuse the data of unchanged files, read the other files, and
 //! append the catalog.
 
-use std::{io, os::fd::OwnedFd, path::Path, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use futures::future::join;
 use gridvault_api::{Key, Root, Serial};
@@ -10,8 +10,6 @@ use gridvault_os::stalls::watched;
 
 use crate::{
     Error, Exclusions, OwnStore, Problem, Result, Severity, blocking,
-    boundary::steps_to_mount_point,
-    cursor::open_top,
     inventory::Inventory,
     is_directory,
     mend::mend,
@@ -19,10 +17,10 @@ use crate::{
     pieces,
     predecessors::Predecessors,
     reuse::{Previous, Reused, reuse},
-    scan::scan,
     so_far::SoFar,
     source::{Source, Totals},
     spooled::Spooled,
+    system::{Top, open_top, scan, steps_to_mount_point},
     trust::{Trust, place_of},
 };
 
@@ -136,14 +134,14 @@ struct Backup<'a> {
     key: &'a Key,
     /// Absolute, with its links as they were given, since a missing mount may change where they lead.
     path: &'a Path,
-    top: Arc<OwnedFd>,
+    top: Arc<Top>,
     options: &'a BackupOptions,
 }
 
 impl Backup<'_> {
     async fn scan(&self) -> Result<Inventory> {
         let (top, options) = (self.top.clone(), self.options.clone());
-        blocking(move || Ok(scan(&top, &options, None)?)).await
+        blocking(move || Ok(scan(&top, &options)?)).await
     }
 
     /// Heals a version by its own catalog. If that is not enough, all files are sent again. That gives the very tree of

@@ -21,6 +21,7 @@ use crate::{
     is_directory,
     layout::Layout,
     live::Live,
+    names::order,
     omissions::Omissions,
 };
 
@@ -71,7 +72,9 @@ impl Page {
             }
             start
         };
-        first_that_is_not(&|it| it < path)..first_that_is_not(&|it| it < path || it.starts_with(path))
+        first_that_is_not(&|it| order(it, path).is_lt())..first_that_is_not(&|it| {
+            order(it, path).is_lt() || it.starts_with(path)
+        })
     }
 }
 
@@ -156,8 +159,8 @@ impl Browser {
     }
 
     fn pages_of(&self, path: &Path) -> Range<usize> {
-        self.before.partition_point(|it| it < path)
-            ..1 + self.before.partition_point(|it| it < path || it.starts_with(path))
+        self.before.partition_point(|it| order(it, path).is_lt())
+            ..1 + self.before.partition_point(|it| order(it, path).is_lt() || it.starts_with(path))
     }
 
     fn load_all(&self, numbers: Vec<usize>) -> impl Stream<Item = Result<Arc<Page>>> + Send {

@@ -1,13 +1,8 @@
 //! The names in a client's cache. A backup leaves every user's out, since it holds the secrets of their fingerprints.
 
-use std::{
-    ffi::OsStr,
-    os::{fd::OwnedFd, unix::ffi::OsStrExt},
-};
+use std::io;
 
-use rustix::fs::OFlags;
-
-use crate::{Entry, cursor::open, scan::names_in};
+use crate::Entry;
 
 pub const FOLDER: &str = "gridvault-fingerprints";
 /// The endings of a file and of its draft, after 64 hexadecimal digits.
@@ -22,8 +17,7 @@ pub fn is_file(name: &[u8]) -> bool {
 }
 
 /// The folder counts only if it holds nothing else. It changes during a backup, which would make that scan again.
-pub(crate) fn is_part_of_one(directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
-    let names = || names_in(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?);
-    entry.file().is_some() && is_file(name.as_bytes())
-        || name == FOLDER && names().is_ok_and(|names| names.iter().all(|it| is_file(it) || **it == *TAG.as_bytes()))
+pub(crate) fn is_part_of_one(name: &[u8], entry: &Entry, list: impl FnOnce() -> io::Result<Vec<Box<[u8]>>>) -> bool {
+    let is_all_of_it = |names: Vec<Box<[u8]>>| names.iter().all(|it| is_file(it) || **it == *TAG.as_bytes());
+    entry.file().is_some() && is_file(name) || name == FOLDER.as_bytes() && list().is_ok_and(is_all_of_it)
 }

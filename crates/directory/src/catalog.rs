@@ -5,17 +5,20 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    ffi::OsStr,
     io,
     ops::Range,
-    os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attribute, Entry, Error, File, Holes, Problem, Result, entry::LinkIdentity, items::Items};
+use crate::{
+    Attribute, Entry, Error, File, Holes, Problem, Result,
+    entry::LinkIdentity,
+    items::Items,
+    names::{name_bytes, os_path, path_bytes},
+};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
@@ -106,7 +109,7 @@ impl Catalog {
     pub fn find_exactly(&self, path: &Path) -> Result<Range<usize>> {
         let mut found = 0..self.entries.len();
         for step in steps(path) {
-            let (parent, name) = (found.start, step.as_os_str().as_bytes());
+            let (parent, name) = (found.start, name_bytes(step.as_os_str()));
             let mut children = (parent + 1..found.end).filter(|&index| self.parents[index] == parent);
             let start = children.find(|&index| *self.entries[index].name == *name);
             let start = start.ok_or_else(|| Error::NoSuchPath(path.into(), None))?;
@@ -163,7 +166,7 @@ impl Encoded {
     /// Records that the backup could not read something.
     pub(crate) fn add_missing(&mut self, loss: &Problem) {
         let path: PathBuf = steps(&loss.path).collect();
-        append(&mut self.places, &(path.as_os_str().as_bytes(), &loss.what));
+        append(&mut self.places, &(path_bytes(&path), &loss.what));
     }
 
     pub fn decode(&self) -> Result<Catalog> {
@@ -209,7 +212,7 @@ pub(crate) fn decode_missing(mut rest: &[u8]) -> Result<Vec<Problem>> {
         ((path, why), rest) =
             postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
         // The reason is untrusted text, and must not be able to control a terminal.
-        missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
+        missing.push(Problem::loss(&os_path(path), why.replace(char::is_control, " ")));
     }
     Ok(missing)
 }

@@ -98,7 +98,7 @@ fn pairs<'a>(browsers: &'a [Browser; 2], path: &'a Path) -> impl Stream<Item = R
             *next = walk.try_next().await?;
         }
         let [(_, old), (_, new)] = &mut sides;
-        let order = old.as_ref().zip(new.as_ref()).map(|(old, new)| Path::cmp(&old.0, &new.0));
+        let order = old.as_ref().zip(new.as_ref()).map(|(old, new)| crate::names::order(&old.0, &new.0));
         let old = old.take_if(|_| order != Some(Ordering::Greater)).unzip();
         let new = new.take_if(|_| order != Some(Ordering::Less)).unzip();
         Ok(old.0.or(new.0).map(|path| ((path, [old.1, new.1]), sides)))

@@ -2,7 +2,6 @@
 
 use std::{
     ops::Range,
-    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
@@ -14,6 +13,7 @@ use crate::{
     Browser, Catalog, Entry, Error, Problem, Result,
     catalog::{Order, steps},
     escaped,
+    names::{name_bytes, order, os_name, path_bytes},
 };
 
 /// Part of a catalog: some entries with all that lies under them, and the directories on the way to them.
@@ -44,9 +44,9 @@ impl Browser {
     pub async fn try_to_find(&self, typed: &Path) -> Result<Option<(PathBuf, Entry)>> {
         let mut path = PathBuf::new();
         for step in steps(typed) {
-            let given = step.as_os_str().as_bytes();
+            let given = &*name_bytes(step.as_os_str());
             if !given.contains(&b'\\') {
-                path.push(step);
+                path.push(os_name(given));
                 continue;
             }
             let mut meant = self.children(&path).await?;
@@ -84,7 +84,7 @@ impl Browser {
             });
         }
         let mut scopes = Vec::from_iter(meanings.iter().map(|meaning| &*meaning.path));
-        scopes.sort();
+        scopes.sort_by(|a, b| order(a, b));
         scopes.dedup_by(|later, earlier| later.starts_with(earlier));
 
         let mut chooser = Chooser::new(&meanings);
@@ -114,15 +114,15 @@ impl Browser {
 }
 
 fn has_wildcards(path: impl AsRef<Path>) -> bool {
-    path.as_ref().as_os_str().as_bytes().iter().any(|byte| b"*?[{\\".contains(byte))
+    path_bytes(path.as_ref()).iter().any(|byte| b"*?[{\\".contains(byte))
 }
 
 /// As with exclusions, a pattern without a slash matches at any depth.
 fn as_pattern(typed: &Path) -> Result<Meaning> {
     let is_anchored = typed.components().count() > 1;
     let whole = Path::new(if is_anchored { "" } else { "**" }).join(PathBuf::from_iter(steps(typed)));
-    let pattern = whole
-        .to_str()
+    let pattern = str::from_utf8(&path_bytes(&whole))
+        .ok()
         .and_then(|text| GlobBuilder::new(text).literal_separator(true).empty_alternates(true).build().ok());
     let pattern = pattern.ok_or_else(|| Error::NoSuchPath(typed.into(), None))?;
     let path = whole.components().take_while(|step| !has_wildcards(step)).collect();
@@ -172,8 +172,10 @@ impl<'a> Chooser<'a> {
         self.pending.retain(|above| above.depth < entry.depth);
         self.chosen_depth.take_if(|depth| entry.depth <= *depth);
         let mut is_meant = self.chosen_depth.is_none() && self.paths.binary_search(&path).is_ok();
-        for (.., has_matched) in
-            self.patterns.iter_mut().filter(|it| entry.depth > 0 && it.1.is_match(&path.to_string_lossy()))
+        for (.., has_matched) in self
+            .patterns
+            .iter_mut()
+            .filter(|it| entry.depth > 0 && it.1.is_match(&String::from_utf8_lossy(&path_bytes(path))))
         {
             (is_meant, *has_matched) = (true, true);
         }

@@ -1,14 +1,14 @@
 //! A catalog entry: the metadata of one file or directory. The order of fields and variants is the stored format.
 
 use std::{
-    ffi::OsStr,
     ops::{Deref, Range},
-    os::unix::ffi::OsStrExt,
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
+
+use crate::names::{OsName, os_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -116,8 +116,8 @@ pub struct Attribute {
 pub type LinkIdentity = ((u64, u64), Time, Option<u64>);
 
 impl Entry {
-    pub fn os_name(&self) -> &OsStr {
-        OsStr::from_bytes(&self.name)
+    pub fn os_name(&self) -> OsName<'_> {
+        os_name(&self.name)
     }
 
     pub fn is_directory(&self) -> bool {

@@ -2,8 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
     path::PathBuf,
 };
 
@@ -13,6 +11,7 @@ use crate::{
     Error, Result,
     catalog::{MAX_DEPTH, Order, Shared, is_a_name, is_bulky, shareable},
     entry::LinkIdentity,
+    names::os_name,
     spooled::Spooled,
 };
 
@@ -41,7 +40,7 @@ pub(crate) struct Bound {
 impl Bound {
     /// The path of the entry before it.
     pub fn path(&self) -> PathBuf {
-        self.order.0.iter().filter(|name| !name.is_empty()).map(|name| OsStr::from_bytes(name)).collect()
+        self.order.0.iter().filter(|name| !name.is_empty()).map(|name| os_name(name)).collect()
     }
 }
 

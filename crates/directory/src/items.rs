@@ -1,6 +1,6 @@
 //! A tree's entries on a [`Tape`], in the order of a catalog, each with what the backup has seen of it.
 
-use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, path::Path};
+use std::{io, path::Path};
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -66,7 +66,7 @@ impl Items {
     }
 
     pub fn into_walk(self) -> Walk {
-        Walk { reader: self.tape.into_reader(), path: Vec::new(), ends: Vec::new() }
+        Walk { reader: self.tape.into_reader(), path: Default::default(), ends: Vec::new() }
     }
 
     pub fn for_each(&self, mut visit: impl FnMut(&Path, Item)) -> io::Result<()> {
@@ -89,7 +89,10 @@ impl Items {
 
 pub(crate) struct Walk {
     reader: Reader<Item>,
+    #[cfg(unix)]
     path: Vec<u8>,
+    #[cfg(windows)]
+    path: std::path::PathBuf,
     /// For each depth, where the path to that depth ends.
     ends: Vec<usize>,
 }
@@ -97,18 +100,36 @@ pub(crate) struct Walk {
 impl Walk {
     pub fn next(&mut self) -> io::Result<Option<Item>> {
         let item = self.reader.try_next()?;
-        if let Some(Item { entry, .. }) = &item {
-            self.ends.truncate(entry.depth.into());
-            self.path.truncate(self.ends.last().copied().unwrap_or(0));
-            self.path.extend((entry.depth > 1).then_some(b'/'));
-            self.path.extend_from_slice(&entry.name);
-            self.ends.push(self.path.len());
-        }
+        item.iter().for_each(|item| self.step_to(&item.entry));
         Ok(item)
+    }
+}
+
+#[cfg(unix)]
+impl Walk {
+    fn step_to(&mut self, entry: &Entry) {
+        self.ends.truncate(entry.depth.into());
+        self.path.truncate(self.ends.last().copied().unwrap_or(0));
+        self.path.extend((entry.depth > 1).then_some(b'/'));
+        self.path.extend_from_slice(&entry.name);
+        self.ends.push(self.path.len());
     }
 
     /// That of the last item, relative to the top directory.
     pub fn path(&self) -> &Path {
-        OsStr::from_bytes(&self.path).as_ref()
+        crate::names::os_name(&self.path).as_ref()
+    }
+}
+
+#[cfg(windows)]
+impl Walk {
+    fn step_to(&mut self, entry: &Entry) {
+        self.ends.drain(self.ends.len().min(entry.depth.into())..).for_each(|_| _ = self.path.pop());
+        self.path.push(entry.os_name());
+        self.ends.push(self.path.as_os_str().len());
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 }

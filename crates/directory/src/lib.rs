@@ -4,6 +4,7 @@
 //! and offsets. No other crate knows about files, modes or owners.
 
 mod backup;
+#[cfg(target_os = "linux")]
 mod boundary;
 mod browse;
 pub mod caches;
@@ -11,6 +12,7 @@ mod catalog;
 mod changes;
 mod choice;
 mod content;
+#[cfg(target_os = "linux")]
 mod cursor;
 mod entry;
 mod exclusions;
@@ -18,31 +20,43 @@ mod index;
 mod inventory;
 mod items;
 mod layout;
+#[cfg(target_os = "linux")]
 mod links;
+#[cfg(target_os = "linux")]
+mod linux;
 mod live;
 mod mend;
+#[cfg(target_os = "linux")]
 mod metadata;
 mod mount_points;
+#[cfg(target_os = "linux")]
 mod moves;
 mod names;
 mod omissions;
 mod pieces;
 mod predecessors;
+#[cfg(target_os = "linux")]
 mod privacy;
+#[cfg(target_os = "linux")]
 mod privileges;
 mod read;
 mod readings;
 mod recheck;
+#[cfg(target_os = "linux")]
 mod restore;
+mod restoring;
 mod reuse;
+#[cfg(target_os = "linux")]
 mod scan;
 mod so_far;
 mod source;
 mod spooled;
 mod stamps;
 mod tape;
+#[cfg(target_os = "linux")]
 mod target;
 mod trust;
+#[cfg(target_os = "linux")]
 mod write;
 
 use std::{
@@ -56,13 +70,18 @@ pub use catalog::{Catalog, Encoded};
 pub use changes::{Change, changes};
 pub use choice::Choice;
 pub use content::{Extents, content};
+#[cfg(target_os = "linux")]
 pub use cursor::refresh;
 pub use entry::{Attribute, Entry, File, Holes, Kind, Stamp, Time};
 pub use exclusions::{Exclusions, MAX_LIST_BYTES, OwnStore, Pattern};
 pub use layout::{MARK, is_directory, is_hollow};
-pub use names::escaped;
-pub use privileges::Privileges;
-pub use restore::{Progress, RestoreOptions, Restored, delete::to_be_deleted, restore};
+#[cfg(target_os = "linux")]
+use linux as system;
+pub use names::{escaped, path_bytes};
+#[cfg(target_os = "linux")]
+pub use restore::{delete::to_be_deleted, restore};
+pub use restoring::{Privileges, Progress, RestoreOptions, Restored};
+#[cfg(target_os = "linux")]
 pub use stamps::wait_for_changes;
 
 /// The source under which a mount of backups is listed, and by which a backup knows to leave it out.
@@ -122,7 +141,7 @@ fn hint(meant: &Option<PathBuf>) -> String {
 
 /// An error or a warning about one file, which did not stop the backup or the restore.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{path:?}: {what}")]
+#[error("{}: {what}", names::quoted(path))]
 pub struct Problem {
     /// The path, relative to the top directory.
     pub path: PathBuf,

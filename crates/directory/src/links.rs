@@ -73,9 +73,3 @@ pub(crate) fn narrow(entry: &mut Entry, content: u128) -> io::Result<()> {
     entry.link.iter_mut().for_each(|link| **link = (link.0 ^ hash, !link.1));
     Ok(())
 }
-
-/// Whether the link of an earlier backup's entry was [narrowed](narrow), given the link that a scan has just found.
-/// Names that were joined without proof may have been given another file's data.
-pub(crate) fn was_narrowed(old: &Entry, scanned: &Entry) -> bool {
-    old.link.as_ref().map(|link| !link.1) == scanned.link.as_ref().map(|link| link.1)
-}

@@ -3,16 +3,20 @@
 //! An incremental version has its files in another order than a full read, and small files share leaves. So reading
 //! the directory again does not give its leaves. A leaf with bytes of a file that has since changed cannot be made again.
 
-use std::{fs, ops::Range, os::fd::OwnedFd, os::unix::fs::FileExt, sync::Arc};
+use std::{fs, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridvault_api::Root;
 use gridvault_client::{Client, Mended};
+use gridvault_os::FileExt;
 
-use crate::{Catalog, Encoded, Result, cursor::Cursor, read::open_to_read};
+use crate::{
+    Catalog, Encoded, Result,
+    system::{Cursor, Top, open_file},
+};
 
 /// Also returns the version's catalog. Fails if its catalog is lost.
-pub(crate) async fn mend(client: &Client, root: &Root, top: Arc<OwnedFd>) -> Result<(Mended, Arc<Catalog>)> {
+pub(crate) async fn mend(client: &Client, root: &Root, top: Arc<Top>) -> Result<(Mended, Arc<Catalog>)> {
     let catalog = Arc::new(Encoded::fetch(client, root).await?.decode()?);
     let files = catalog.entries.iter().enumerate().filter_map(|(index, entry)| Some((entry.file()?.range(), index)));
     let mut places = Vec::from_iter(files.filter(|(range, _)| !range.is_empty()));
@@ -27,7 +31,7 @@ pub(crate) async fn mend(client: &Client, root: &Root, top: Arc<OwnedFd>) -> Res
 }
 
 struct Layout {
-    top: Arc<OwnedFd>,
+    top: Arc<Top>,
     catalog: Arc<Catalog>,
     /// Each file's range in the stream and its index in the catalog, in the stream's order.
     places: Vec<(Range<u64>, usize)>,
@@ -39,8 +43,7 @@ impl Layout {
         let (mut data, mut cursor) = (vec![0; (wanted.end - wanted.start) as usize], Cursor::new(&self.top));
         let after = &self.places[self.places.partition_point(|(range, _)| range.end <= wanted.start)..];
         for (range, index) in after.iter().take_while(|(range, _)| range.start < wanted.end) {
-            let (entry, directory) = (&self.catalog.entries[*index], self.catalog.path(self.catalog.parent(*index)));
-            let file = fs::File::from(open_to_read(cursor.enter(&directory).ok()?, entry.os_name()).ok()?);
+            let (entry, file) = (&self.catalog.entries[*index], open_file(&mut cursor, &self.catalog.path(*index))?);
             file.metadata().ok().filter(fs::Metadata::is_file)?;
             let mut place = range.start;
             for extent in entry.file()?.extents() {

@@ -1,14 +1,14 @@
 //! What a backup left out on purpose. Only with this record does a name that a version lacks show that the tree lacked it.
 
-use std::{
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Exclusions, Problem, catalog::steps};
+use crate::{
+    Exclusions, Problem,
+    catalog::steps,
+    names::{os_path, path_bytes},
+};
 
 /// The order of the fields is the stored format.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl Omissions {
 
     pub fn of(exclusions: &Exclusions, problems: &[Problem]) -> Self {
         let saying = |start| problems.iter().filter(move |problem| problem.what.starts_with(start));
-        let path = |problem: &Problem| PathBuf::from_iter(steps(&problem.path)).into_os_string().into_encoded_bytes();
+        let path = |problem: &Problem| path_bytes(&PathBuf::from_iter(steps(&problem.path))).into_owned();
         Self {
             exclusions: exclusions.translations().map(String::from).collect(),
             unentered: saying(Self::UNENTERED).map(path).collect(),
@@ -36,7 +36,7 @@ impl Omissions {
         }
     }
 
-    pub fn unentered(&self) -> impl Iterator<Item = &Path> {
-        self.unentered.iter().map(|path| OsStr::from_bytes(path).as_ref())
+    pub fn unentered(&self) -> impl Iterator<Item = PathBuf> {
+        self.unentered.iter().map(|path| os_path(path))
     }
 }

@@ -10,20 +10,9 @@ use rustix::{
     thread::{CapabilitySet, capabilities},
 };
 
-use crate::{Catalog, Entry, Error, Kind, Result, metadata::SET_ID};
+use crate::{Catalog, Entry, Error, Kind, Privileges, Result, metadata::SET_ID};
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
-
-/// What a restore does with set-id programs, capabilities and devices.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Privileges {
-    /// Restore nothing if there are any.
-    #[default]
-    Refuse,
-    Keep,
-    /// Restore programs without them, and no device.
-    Drop,
-}
 
 impl Privileges {
     /// Returns the indexes of the entries that are to be left out.

@@ -1,14 +1,15 @@
 //! Reads files on several threads, and yields their data in the catalog's order.
 
+#[cfg(target_os = "linux")]
 mod file;
+#[cfg(target_os = "linux")]
 mod second_reading;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::VecDeque,
     io::{self, ErrorKind, Read},
     iter,
     ops::Range,
-    os::fd::OwnedFd,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -18,18 +19,16 @@ use std::{
 };
 
 use bytes::Bytes;
-pub(crate) use file::open_to_read;
+#[cfg(target_os = "linux")]
+pub(crate) use file::{LinuxRound, open_to_read};
 use gridvault_client::Piece;
 use gridvault_os::{
-    FileSystem, UncachedFile,
-    stalls::{step, unwatched, watched},
+    UncachedFile,
+    stalls::{step, unwatched},
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{
-    BackupOptions, Problem, cursor::Cursor, inventory::State, items::Item, links::Links, pieces, stamps::Stamps,
-    thread_count,
-};
+use crate::{BackupOptions, Problem, inventory::State, items::Item, pieces, thread_count};
 
 /// Files below this size are packed together into shared leaves. A larger file gets its own leaves, so that it is
 /// deduplicated wherever it occurs.
@@ -48,27 +47,31 @@ pub(crate) struct Unread {
     pub directory: Arc<Path>,
 }
 
+/// How a system's files are read.
+pub(crate) trait Round: Sync {
+    /// For one thread. It gives a file's data to the [`Reader`], and completes its item.
+    fn file_reader(&self) -> impl FnMut(&mut Reader, &mut Unread) -> io::Result<()> + Send;
+}
+
 /// Sends the files' data, which begins at offset `place` in the stream, and returns the offset of its end. `on_read` is
-/// given the files whose data has been sent, with their problems. Without `stamps`, no file keeps its stamp.
+/// given the files whose data has been sent, with their problems.
 pub(crate) fn read_all(
-    top: &OwnedFd,
+    round: &impl Round,
     options: &BackupOptions,
     files: impl Iterator<Item = io::Result<Unread>>,
-    stamps: Option<&Stamps>,
     mut place: u64,
     stream: &pieces::Sender,
     mut on_read: impl FnMut(Vec<Unread>, Vec<Problem>),
 ) -> io::Result<u64> {
-    let (mut batches, links) = (batches(files), &Links::default());
+    let mut batches = batches(files);
     thread::scope(|scope| {
         // The readers that have a batch, in the order of those batches.
         let mut busy = VecDeque::new();
         for batch in batches.by_ref().take(thread_count()) {
             let ((sender, receiver), (work, to_do)) = (sync_channel(0), sync_channel(1));
-            let mut cursor = Cursor::new(top);
-            let mut reader =
-                Reader { options, stamps, links, sender, kinds: HashMap::new(), output: Output::default() };
-            let read = move || to_do.into_iter().try_for_each(|batch| reader.read_batch(&mut cursor, batch));
+            let (mut reader, mut read_file) =
+                (Reader { options, sender, output: Output::default() }, round.file_reader());
+            let read = move || to_do.into_iter().try_for_each(|batch| reader.read_batch(&mut read_file, batch));
             thread::Builder::new().spawn_scoped(scope, read)?;
             drop(work.send(batch?));
             busy.push_back((work, receiver));
@@ -129,13 +132,9 @@ struct Done {
     problems: Vec<Problem>,
 }
 
-struct Reader<'a> {
+pub(crate) struct Reader<'a> {
     options: &'a BackupOptions,
-    stamps: Option<&'a Stamps>,
-    links: &'a Links,
     sender: SyncSender<Message>,
-    /// By device. Asking costs a request on a network file system.
-    kinds: HashMap<u64, FileSystem>,
     output: Output,
 }
 
@@ -155,17 +154,19 @@ struct Output {
 
 impl Reader<'_> {
     /// Fails only if the receiver has gone. Errors on single files are reported as problems.
-    fn read_batch(&mut self, cursor: &mut Cursor, mut files: Vec<Unread>) -> io::Result<()> {
+    fn read_batch(
+        &mut self,
+        read_file: &mut impl FnMut(&mut Reader, &mut Unread) -> io::Result<()>,
+        mut files: Vec<Unread>,
+    ) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
         for file in &mut files {
-            let path = file.path();
-            let outcome = cursor.insist(&path, |cursor| watched(&path, || self.read_file(cursor, file)));
-            file.item.seen.state = match outcome {
+            file.item.seen.state = match read_file(self, file) {
                 Ok(()) if file.link_to.is_some() => State::Unread,
                 Ok(()) => State::Kept,
                 Err(error) if error.kind() == ErrorKind::NotFound => State::Gone,
                 Err(error) => {
-                    self.output.problems.push(Problem::loss(&path, error));
+                    self.output.problems.push(Problem::loss(&file.path(), error));
                     State::Failed
                 }
             };

@@ -3,24 +3,18 @@
 //! A large file has leaves of its own, which are the same each time. A small one would be packed with other neighbours.
 //! So it is compared with the previous version, and stays in its place if it is the same.
 
-use std::{
-    collections::BTreeMap,
-    os::fd::OwnedFd,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
-use bytes::Bytes;
 use gridvault_api::Root;
 use gridvault_client::Client;
-use gridvault_os::{FileSystem, UncachedFile, piece_at, stalls::watched};
+use gridvault_os::stalls::watched;
 use rayon::prelude::*;
-use rustix::fs::{Advice, fadvise, fstat};
 use tokio::runtime::Handle;
 
 use crate::{
     File, Result,
-    cursor::Cursor,
-    read::{SMALL_FILE_BYTES, open_to_read},
+    read::SMALL_FILE_BYTES,
+    system::{Cursor, Top, read_again},
 };
 
 /// The files of this much of the previous version are compared at a time.
@@ -35,17 +29,12 @@ pub(crate) fn if_small(file: &File) -> Option<(u64, u64)> {
 pub(crate) type Doubted = BTreeMap<(u64, u64), (PathBuf, Vec<usize>)>;
 
 /// Returns the indexes of the `doubted` files that hold what `previous` has at their places. This blocks.
-pub(crate) fn same_small_files(
-    client: &Client,
-    previous: &Root,
-    top: &OwnedFd,
-    doubted: Doubted,
-) -> Result<Vec<usize>> {
+pub(crate) fn same_small_files(client: &Client, previous: &Root, top: &Top, doubted: Doubted) -> Result<Vec<usize>> {
     let mut same = Vec::new();
     for step in Vec::from_iter(doubted).chunk_by(|a, b| a.0.0 / STEP_BYTES == b.0.0 / STEP_BYTES) {
         let contents = step.par_iter().map_init(
             || Cursor::new(top),
-            |cursor, ((_, bytes), (path, _))| watched(path, || read(cursor, path, bytes)),
+            |cursor, ((_, bytes), (path, _))| watched(path, || read_again(cursor, path, bytes)),
         );
         let contents: Vec<_> = crate::threads()?.install(|| contents.collect());
         let (mut pieces, mut owners) = (Vec::new(), Vec::new());
@@ -59,18 +48,4 @@ pub(crate) fn same_small_files(
         same.extend(owners.into_iter().zip(held).filter(|(_, is_held)| *is_held).flat_map(|(indexes, _)| indexes));
     }
     Ok(same)
-}
-
-/// `None` leaves the file to the ordinary reading, which also reports any error.
-fn read(cursor: &mut Cursor, path: &Path, bytes: &u64) -> Option<Bytes> {
-    let file = open_to_read(cursor.enter(path.parent()?).ok()?, path.file_name()?).ok()?;
-    let kind = FileSystem::of(&file);
-    if !kind.is_local() {
-        // The reading must come from the server.
-        fadvise(&file, 0, None, Advice::DontNeed).ok()?;
-    }
-    let stat = fstat(&file).ok().filter(|stat| stat.st_size as u64 == *bytes)?;
-    piece_at(&UncachedFile::new(file.into(), &stat, kind), 0, *bytes as usize)
-        .ok()
-        .filter(|it| it.len() as u64 == *bytes)
 }

@@ -16,7 +16,7 @@ use std::{
         unix::fs::{DirBuilderExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
 };
 
 use gridvault_api::Root;
@@ -37,48 +37,23 @@ use rustix::{
 };
 
 use self::{
-    delete::{Deleter, Spared},
+    delete::Deleter,
     keep::{LaterNames, leads_to},
     plan::Planner,
 };
 use crate::{
-    Browser, Catalog, Choice, Entry, Error, Kind, OwnStore, Privileges, Problem, Result, Time, blocking,
+    Browser, Catalog, Choice, Entry, Error, Kind, Problem, Progress, RestoreOptions, Restored, Result, Time, blocking,
     catalog::steps,
     cursor::{Cursor, open, open_top},
     metadata::{Handle, in_proc},
     privacy::lets_in_more,
+    restoring::Spared,
     scan::names_in,
     target::{Target, replace},
     write::write_files,
 };
 
 const NO_LINKS: [Errno; 5] = [Errno::XDEV, Errno::PERM, Errno::NOTSUP, Errno::NOSYS, Errno::MLINK];
-
-#[derive(Debug, Default)]
-pub struct RestoreOptions {
-    pub privileges: Privileges,
-    /// Also [removes](delete) what the version lacks, but not the grid's own folder, which this recognizes.
-    pub delete: Option<Arc<dyn OwnStore>>,
-}
-
-/// Counts the bytes of files.
-#[derive(Debug, Default)]
-pub struct Progress {
-    pub done: AtomicU64,
-    /// Those of them that were in the directory already.
-    pub found: AtomicU64,
-}
-
-#[derive(Debug)]
-pub struct Restored {
-    /// The number of entries of every kind, not counting the top directory.
-    pub files: usize,
-    /// Counted like `files`.
-    pub deleted: usize,
-    pub problems: Vec<Problem>,
-    /// What should have been restored too, but could not be read when the backup was made.
-    pub missing: Vec<Problem>,
-}
 
 /// Restores what lies at `paths` in the backup to the same paths under `target`.
 ///

@@ -3,7 +3,7 @@
 //! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes. A
 //! version that replaces the others must hold nothing of a deleted file. It gets a copy of only the live bytes instead.
 
-use std::{mem::take, ops::Range, os::fd::OwnedFd, path::Path};
+use std::{mem::take, ops::Range, path::Path};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -15,13 +15,13 @@ use crate::{
     BackupOptions, Entry, File, Result,
     inventory::{Inventory, State},
     items::{Item, Items},
-    links,
     live::Live,
     pieces::Sender,
     read::SMALL_FILE_BYTES,
     recheck::{Doubted, if_small, same_small_files},
     spooled::Spooled,
     stamps::is_from_a_clock,
+    system::Top,
     trust::{Belief, Trust},
 };
 
@@ -75,7 +75,7 @@ pub(crate) fn reuse(
     client: &Client,
     previous: &Previous,
     scanned: &mut Inventory,
-    top: &OwnedFd,
+    top: &Top,
     options: &BackupOptions,
 ) -> Result<Reused> {
     let subtrees = |live: &[Range<u64>]| Handle::current().block_on(client.subtrees_for_ranges(&previous.root, live));
@@ -132,7 +132,7 @@ fn keep_unchanged(
     client: &Client,
     previous: &Previous,
     Inventory { items, volumes, .. }: &mut Inventory,
-    top: &OwnedFd,
+    top: &Top,
     options: &BackupOptions,
 ) -> Result<Live> {
     let (belief, scanned) = (previous.trust.believer(volumes, options.frozen_snapshot), take(items));
@@ -171,7 +171,7 @@ fn take_over_if_stamped_alike(mut old: Entry, Item { entry: new, seen }: &mut It
     let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
     let size_and_time = |entry: &Entry| entry.file().map(|file| (file.bytes, entry.modified));
     let is_alike = marks(&old).is_some() && marks(&old) == marks(new);
-    let is_alike = is_alike && (!seen.link_needs_proof || links::was_narrowed(&old, new));
+    let is_alike = is_alike && (!seen.link_needs_proof || was_narrowed(&old, new));
     seen.was_read_before = is_alike || marks(&old).is_none() && size_and_time(&old) == size_and_time(new);
     if is_alike {
         (new.kind, new.attributes) = (old.kind, old.attributes);
@@ -180,6 +180,12 @@ fn take_over_if_stamped_alike(mut old: Entry, Item { entry: new, seen }: &mut It
         }
     }
     is_alike
+}
+
+/// Whether the link of an earlier backup's entry was [narrowed](crate::links::narrow), given the link that a scan has just found.
+/// Names that were joined without proof may have been given another file's data.
+fn was_narrowed(old: &Entry, scanned: &Entry) -> bool {
+    old.link.as_ref().map(|link| !link.1) == scanned.link.as_ref().map(|link| link.1)
 }
 
 /// Visits each of the `items`, with the `old` entry of the same path. Walks both together, as they have the same order.

@@ -258,7 +258,7 @@ impl Scan<'_> {
             return Ok(None);
         }
         let (mut entry, stat) = (entry?, stat?);
-        if caches::is_part_of_one(directory, name, &entry) {
+        if is_part_of_a_cache(directory, name, &entry) {
             return Ok(None);
         }
         let Ground { device, mount, kind, volume_group, .. } = ground;
@@ -327,6 +327,12 @@ impl Scan<'_> {
 /// What is left out may be a mount that hangs, so this asks it nothing. `excludes` is told whether it is a directory.
 pub(crate) fn excludes_at_a_glimpse(excludes: impl Fn(bool) -> bool, directory: &OwnedFd, name: &OsStr) -> bool {
     excludes(true) && (excludes(false) || Glimpse::of(directory, name).is_ok_and(|it| it.is_some()))
+}
+
+pub(crate) fn is_part_of_a_cache(directory: &OwnedFd, name: &OsStr, entry: &Entry) -> bool {
+    caches::is_part_of_one(name.as_bytes(), entry, || {
+        names_in(&open(directory, name, OFlags::RDONLY | OFlags::DIRECTORY)?)
+    })
 }
 
 /// The table is read anew, since this may have been mounted during the scan.

@@ -9,17 +9,13 @@ use std::{
     fs::File,
     io,
     marker::PhantomData,
-    os::unix::fs::FileExt,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use rustix::{
-    fs::{FallocateFlags, fallocate},
-    process::{Resource, getrlimit},
-};
+use gridvault_os::{FileExt, largest_file_bytes, punch_hole};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,8 +28,10 @@ const SECTOR_BYTES: usize = 4 << 10;
 static BYTES_IN_MEMORY: AtomicUsize = AtomicUsize::new(0);
 static END_OF_FILE: AtomicU64 = AtomicU64::new(0);
 /// `/tmp` is often in memory itself.
-static FILE: LazyLock<io::Result<File>> =
-    LazyLock::new(|| tempfile::tempfile_in(env::var_os("TMPDIR").unwrap_or("/var/tmp".into())));
+static FILE: LazyLock<io::Result<File>> = LazyLock::new(|| match cfg!(unix) {
+    true => tempfile::tempfile_in(env::var_os("TMPDIR").unwrap_or("/var/tmp".into())),
+    false => tempfile::tempfile(),
+});
 
 enum Page {
     InMemory(Box<[u8]>),
@@ -55,7 +53,7 @@ impl Page {
         let (file, room) = (FILE.as_ref().ok()?, packed.len().next_multiple_of(SECTOR_BYTES) as u64);
         let offset = END_OF_FILE.fetch_add(room, Relaxed);
         // A write beyond `ulimit -f` would end the process with a signal.
-        getrlimit(Resource::Fsize).current.is_none_or(|limit| offset + room <= limit).then_some(())?;
+        (offset + room <= largest_file_bytes()).then_some(())?;
         file.write_all_at(packed, offset).ok()?;
         Some(Self::Spilled { file, offset, bytes: packed.len(), sum: xxh3_64(packed) })
     }
@@ -83,8 +81,7 @@ impl Drop for Page {
         match self {
             Self::InMemory(packed) => _ = BYTES_IN_MEMORY.fetch_sub(packed.len(), Relaxed),
             Self::Spilled { file, offset, bytes, .. } => {
-                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                _ = fallocate(file, flags, *offset, bytes.next_multiple_of(SECTOR_BYTES) as u64);
+                _ = punch_hole(file, *offset..*offset + bytes.next_multiple_of(SECTOR_BYTES) as u64);
             }
         }
     }

@@ -17,10 +17,10 @@ use rustix::{
 };
 
 use crate::{
-    Catalog, Entry, Problem,
+    Catalog, Entry, Problem, Progress,
     cursor::{Cursor, open},
     metadata::{Handle, has_proc, in_proc},
-    restore::{Progress, draft::Draft},
+    restore::draft::Draft,
 };
 
 /// The kind of error after which a file's draft stays.

@@ -11,7 +11,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     hash::{DefaultHasher, Hash, Hasher},
     io,
     path::{Path, PathBuf},
@@ -19,7 +18,7 @@ use std::{
 };
 
 use gridvault_api::Root;
-use gridvault_os::{Volume, uptime};
+use gridvault_os::{Volume, names_of_this_machine, uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -173,10 +172,6 @@ pub(crate) fn place_of(top: &Path, options: &BackupOptions) -> [u8; 16] {
 
 fn this_machine() -> u64 {
     hash(&(RULES, names_of_this_machine()))
-}
-
-fn names_of_this_machine() -> [Option<Vec<u8>>; 2] {
-    ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| fs::read(path).ok())
 }
 
 /// If a new compiler hashes differently, that costs one full read.

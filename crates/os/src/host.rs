@@ -115,6 +115,16 @@ pub fn allow_many_open_files() -> io::Result<()> {
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
 }
 
+/// Its id and its name.
+pub fn names_of_this_machine() -> [Option<Vec<u8>>; 2] {
+    ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| std::fs::read(path).ok())
+}
+
+/// No file of this process may grow beyond this, or a signal ends it.
+pub fn largest_file_bytes() -> u64 {
+    getrlimit(Resource::RLIMIT_FSIZE).map_or(u64::MAX, |(soft, _)| soft)
+}
+
 /// A random number that the kernel drew when it started, and the time since. Setting the clock changes neither. Without
 /// `/proc` the number is 0.
 pub fn uptime() -> (u64, std::time::Duration) {

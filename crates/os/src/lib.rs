@@ -28,14 +28,19 @@ mod volume;
 mod writers;
 mod zeros;
 
+pub use std::os::unix::fs::FileExt;
+
 pub use disk::{OsDisk, OsDrive};
 pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pages};
 pub use file_system::{FileSystem, has_nominal_size};
-pub use host::{OsHost, allow_many_open_files, cores, limit_threads, most_threads, peak_memory_bytes, uptime};
+pub use host::{
+    OsHost, allow_many_open_files, cores, largest_file_bytes, limit_threads, most_threads, names_of_this_machine,
+    peak_memory_bytes, uptime,
+};
 pub use layers::is_from_a_lower_layer;
 pub use medium::drop_cache;
 pub use names::resolve;
-pub use pieces::{check_written, holes, piece_at, pieces};
+pub use pieces::{check_written, holes, piece_at, pieces, punch_hole};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use renames::Renames;
 pub use tcp::TcpNetwork;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{SeekFrom, seek},
+    fs::{FallocateFlags, SeekFrom, fallocate, seek},
     io::Errno,
 };
 
@@ -45,6 +45,11 @@ pub fn piece_at(file: &UncachedFile, offset: u64, bytes: usize) -> io::Result<By
 /// file discards that error.
 pub fn check_written(file: &File) -> io::Result<()> {
     Ok(nix::unistd::close(file.try_clone()?)?)
+}
+
+/// Makes `range` read as zeros, and frees its space. Unlike a discard, that is guaranteed of a device too.
+pub fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.start, range.end - range.start)?)
 }
 
 /// The holes of `input` within `range`, in order. This moves the file's offset.

@@ -1,6 +1,7 @@
 //! Reads one file, and decides whether what was read is a state that it had, and whether it keeps its stamp.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     io::{self, ErrorKind},
     os::fd::{AsFd, BorrowedFd, OwnedFd},
@@ -10,22 +11,22 @@ use std::{
 
 use gridvault_os::{
     FileSystem, MIN_HOLE_BYTES, UncachedFile, has_nominal_size, holes, piece_at, runs_of_zeros,
-    stalls::{step, unwatched},
+    stalls::{step, unwatched, watched},
 };
 use rustix::{
     fs::{Advice, OFlags, Stat, fadvise, fstat},
     io::Errno,
 };
 
-use super::{BATCH_BYTES, Reader, SMALL_FILE_BYTES, Unread, second_reading};
+use super::{BATCH_BYTES, Reader, Round, SMALL_FILE_BYTES, Unread, second_reading};
 use crate::{
     Entry, File, Kind,
     cursor::{Cursor, open, refresh},
     inventory::{Seen, mount_of},
     items::Item,
-    links,
+    links::{self, Links},
     metadata::{Handle, describe, describe_stamp},
-    stamps::{may_change_unseen, of_content, wait_for_writes},
+    stamps::{Stamps, may_change_unseen, of_content, wait_for_writes},
 };
 
 /// How much is read beyond a file's size, if that understates it. Some such files have no end.
@@ -79,15 +80,34 @@ fn forget_cache(source: &UncachedFile, kind: FileSystem) -> io::Result<()> {
     Ok(())
 }
 
+pub(crate) struct LinuxRound<'a> {
+    pub top: &'a OwnedFd,
+    pub stamps: Option<&'a Stamps>,
+    pub links: Links,
+}
+
+impl Round for LinuxRound<'_> {
+    fn file_reader(&self) -> impl FnMut(&mut Reader, &mut Unread) -> io::Result<()> + Send {
+        let (mut cursor, mut kinds) = (Cursor::new(self.top), HashMap::new());
+        move |reader, file| {
+            let path = file.path();
+            cursor.insist(&path, |cursor| watched(&path, || reader.read_file(self, &mut kinds, cursor, file)))
+        }
+    }
+}
+
 impl Reader<'_> {
-    pub(super) fn read_file(
+    /// `kinds` are by device. Asking costs a request on a network file system.
+    fn read_file(
         &mut self,
+        round: &LinuxRound,
+        kinds: &mut HashMap<u64, FileSystem>,
         cursor: &mut Cursor,
         Unread { index, link_to, item: Item { entry, seen }, directory }: &mut Unread,
     ) -> io::Result<()> {
         let source = open_to_read(cursor.enter(directory)?, entry.os_name())?;
         let mut stat = fstat(&source)?;
-        let kind = *self.kinds.entry(stat.st_dev).or_insert_with(|| FileSystem::of(&source));
+        let kind = *kinds.entry(stat.st_dev).or_insert_with(|| FileSystem::of(&source));
         if !kind.is_local() {
             stat = fresh_stat(&source, kind)?;
         }
@@ -110,14 +130,14 @@ impl Reader<'_> {
                 None => fresh.link = None,
             }
         }
-        *link_to = self.links.claim(&source, identity.device_and_inode(), *index, &fresh, has_changed)?;
+        *link_to = round.links.claim(&source, identity.device_and_inode(), *index, &fresh, has_changed)?;
         if link_to.is_some() {
             return Ok(());
         }
         fresh.file().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
         // A file that has changed since the scan may have pages that were dirtied after the sync.
         let (scanned, now) = (entry.file().and_then(|file| file.stamp), describe_stamp(&stat));
-        let telling = scanned.zip(self.stamps).filter(|&(stamp, stamps)| {
+        let telling = scanned.zip(round.stamps).filter(|&(stamp, stamps)| {
             let shows = || stamps.shows_new_writes(stamp, &source, stat.st_dev, kind);
             // A busy disk may take any time to sync, and shows no progress meanwhile.
             !is_another && stamp.changed == now.changed && if kind.is_local() { unwatched(shows) } else { shows() }

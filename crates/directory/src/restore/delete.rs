@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-use gridvault_api::{Doubt, Root};
+use gridvault_api::Root;
 use gridvault_client::Client;
 use gridvault_os::stalls::{step, unwatched, watched};
 use rustix::{
@@ -23,45 +23,17 @@ use rustix::{
 
 use super::make_writable;
 use crate::{
-    Browser, Catalog, Error, Exclusions, OwnStore, Problem, Result, blocking,
+    Browser, Catalog, OwnStore, Problem, Result, blocking,
     boundary::{Glimpse, is_mounted_file, mount_at_a_glimpse},
-    caches,
     catalog::MAX_DEPTH,
     cursor::{Cursor, open_top},
     metadata::describe,
-    scan::{excludes_at_a_glimpse, names_in},
+    restoring::Spared,
+    scan::{excludes_at_a_glimpse, is_part_of_a_cache, names_in},
 };
 
 /// What `fsck` needs at the top of a file system.
 const LOST_AND_FOUND: &str = "lost+found";
-
-/// What must stay, though a version lacks it.
-pub(crate) struct Spared {
-    exclusions: Exclusions,
-    unentered: HashSet<PathBuf>,
-    own_store: Arc<dyn OwnStore>,
-}
-
-impl Spared {
-    pub async fn by(browser: &Browser, root: &Root, own_store: Arc<dyn OwnStore>) -> Result<Self> {
-        let refuse = |why| Err(Error::ProvesNoAbsence(why));
-        if root.is_incomplete() || !browser.missing().await?.is_empty() {
-            return refuse("it is incomplete");
-        }
-        let Some(omissions) = browser.omissions().await? else {
-            return refuse("it does not record what its backup left out, as those of earlier releases do not");
-        };
-        if omissions.may_lack_moved {
-            return refuse("it may lack files that were moved during its backup");
-        } else if root.facts.doubt.is_some_and(|doubt| doubt != Doubt::KeptChanging) {
-            return refuse("its backup could not tell that it was whole");
-        } else if root.facts.has_files != Some(true) {
-            return refuse("it has no files, like a mount point whose mount has failed");
-        }
-        let unentered = omissions.unentered().map(PathBuf::from).collect();
-        Ok(Self { exclusions: Exclusions::of_translations(omissions.exclusions)?, unentered, own_store })
-    }
-}
 
 /// Tells `on_path` what a restore with these arguments would delete, and changes nothing. A directory comes after what it
 /// holds. Returns what would stand in the way.
@@ -275,7 +247,7 @@ impl<'a> Deleter<'a> {
         }
         let entry = describe(&statat(directory, name, AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT)?);
         let is_the_systems = path == "" && name == LOST_AND_FOUND && entry.is_directory();
-        Ok(if excludes(entry.is_directory()) || is_the_systems || caches::is_part_of_one(directory, name, &entry) {
+        Ok(if excludes(entry.is_directory()) || is_the_systems || is_part_of_a_cache(directory, name, &entry) {
             Verdict::Stays
         } else if entry.is_directory() {
             Verdict::Depends

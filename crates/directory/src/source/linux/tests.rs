@@ -2,14 +2,14 @@
 
 mod overlay;
 
-use std::{fmt, fs};
+use std::{fmt, fs, sync::Arc};
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Exclusions, OwnStore, Pattern, cursor::open_top};
+use crate::{BackupOptions, Exclusions, OwnStore, Pattern, cursor::open_top};
 
 struct Tree(TempDir);
 
