@@ -3,14 +3,13 @@
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use gridvault_api::{Completeness, RESERVED_KEYS, Serial, rfc3339};
-use gridvault_client::Client;
+use gridvault_api::{AdminCommand, AdminReply, Completeness, Grant, RESERVED_KEYS, Role, Serial, rfc3339};
 use serde_json::json;
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
     console::{print, shown, size},
-    target::{DomainArg, LastKnownArg},
+    target::{DomainArg, LastKnownArg, Scope},
 };
 use crate::connect::GridArgs;
 
@@ -68,7 +67,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             });
             let token_name = match own.as_ref().filter(|own| own.serial == root.token) {
                 Some(own) => Some(&own.name),
-                None => writers.get_or_init(|| names_of_writers(&scope.client)).await.get(&root.token),
+                None => writers.get_or_init(|| names_of_writers(&scope, own.as_ref())).await.get(&root.token),
             };
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
@@ -128,8 +127,19 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Only an administrator may list tokens, but any reader sees the jobs. Without a coordinator the names are left out.
-async fn names_of_writers(client: &Client) -> BTreeMap<Serial, String> {
-    let jobs = timeout(WAIT_FOR_NAMES, client.last_night()).await.into_iter().flatten().flat_map(|it| it.jobs);
-    jobs.map(|job| (job.serial, job.token)).collect()
+/// Only an administrator may list tokens. Any other reader sees the jobs, which name each client, but an administrator only
+/// for a day after its backup. Without a coordinator the names are left out.
+async fn names_of_writers(scope: &Scope, own: Option<&Grant>) -> BTreeMap<Serial, String> {
+    let names = async {
+        if own.is_some_and(|own| own.role != Role::Admin) {
+            return Some(
+                scope.client.last_night().await.ok()?.jobs.into_iter().map(|job| (job.serial, job.token)).collect(),
+            );
+        }
+        let Ok(AdminReply::Tokens(tokens)) = scope.unconfined.execute(AdminCommand::ListTokens).await else {
+            return None;
+        };
+        Some(tokens.into_iter().filter(|it| !it.revoked).map(|it| (it.grant.serial, it.grant.name)).collect())
+    };
+    timeout(WAIT_FOR_NAMES, names).await.ok().flatten().unwrap_or_default()
 }

@@ -236,7 +236,13 @@ fn a_spare_from_another_grid_keeps_no_node_down_if_its_own_drive_or_the_coordina
         }
         let log = fs::File::create(grid.path("log")).unwrap();
         let mut process = grid.command("node run grid/config/node-01.toml").logging_to(log).spawn();
-        let await_line = |part| wait_until(part, || fs::read_to_string(grid.path("log")).unwrap().contains(part));
+        let mut await_line = |part| {
+            wait_until(part, || {
+                let log = fs::read_to_string(grid.path("log")).unwrap();
+                assert!(process.try_wait().unwrap().is_none(), "the node has ended: {log}");
+                log.contains(part)
+            });
+        };
         if is_drive_late {
             await_line("the node is listening");
             fs::rename(&aside, &own).unwrap();

@@ -68,6 +68,11 @@ pub fn logged_address(log: &Path, message: &str) -> String {
     address.unwrap()
 }
 
+fn has_ended(pid: u32) -> bool {
+    let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n")
+}
+
 pub fn send(pid: u32, signal: Signal) {
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), signal).unwrap();
 }
@@ -210,9 +215,11 @@ impl Grid {
         }
     }
 
+    /// Returns once their ports and their disks' locks are free, which is when their last threads have ended.
     pub fn kill(&self, names: &[String]) {
+        let pids = Vec::from_iter(self.processes().iter().filter(|it| names.contains(&it.name)).flat_map(|it| it.pid));
         self.signal(names, Signal::SIGKILL);
-        wait_until("they are dead", || self.processes().iter().all(|it| it.pid.is_none() || !names.contains(&it.name)));
+        wait_until("they are dead", || pids.iter().all(|pid| has_ended(*pid)));
     }
 
     pub fn kill_all(&self) {
