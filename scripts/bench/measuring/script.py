@@ -25,6 +25,12 @@ def new_parser(description, epilog=None, data="the data"):
     return parser
 
 
+def positive(text: str) -> int:
+    if not text.isdigit() or int(text) == 0:
+        raise argparse.ArgumentTypeError(f"{text} is not a whole number above 0")
+    return int(text)
+
+
 def parse(parser, *also_build):
     parser.parse_args(namespace=OPTIONS)
     build_unless_given(*also_build)

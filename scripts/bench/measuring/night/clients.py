@@ -92,6 +92,8 @@ class Backup:
     sent_bytes: int
     # The longest that the program took no data although some was due, or kept the acknowledgement waiting.
     stall: float
+    # From its last byte to the acknowledgement.
+    commit: float = 0
 
 
 @dataclass
@@ -105,6 +107,8 @@ class Record:
     failures: list[str] = field(default_factory=list)
     # The longest stall of the backups that failed.
     stall: float = 0
+    # All the time for which the program took no data although some was due.
+    held_up: float = 0
     # These two tell whether the load generator kept up.
     waited_for_data: float = 0
     overslept: float = 0
@@ -146,7 +150,8 @@ def feed(source: int, sink: int, due: Callable[[int], float], record: Record, ta
             count = os.splice(source, sink, left)
         except BrokenPipeError:
             count = 0
-        stall = max(stall, time.time() - offered)
+        waited = time.time() - offered
+        stall, record.held_up = max(stall, waited), record.held_up + waited
         if not count:
             return stall
         moved += count
@@ -185,9 +190,8 @@ def back_up_once(record: Record, start: float, plan: Plan) -> None:
         record.failures.append(f"client {client.number} gave {taken.total()} bytes, and {stored['bytes']} were stored")
     client.kept[stored["version"]] = night
     record.progress += taken
-    record.backups.append(
-        Backup(start + plan.period, ended, taken.total(), stored["new_bytes"], stored["sent_bytes"], stall)
-    )
+    sizes = taken.total(), stored["new_bytes"], stored["sent_bytes"]
+    record.backups.append(Backup(start + plan.period, ended, *sizes, stall, ended - fed))
 
 
 def back_up(client: Client, plan: Plan) -> Record:

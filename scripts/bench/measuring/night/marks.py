@@ -55,7 +55,9 @@ class Night:
 
     def rates(self, window: float) -> list[float]:
         """Bytes a second in each window of the night. One begins at every tick."""
-        progress = sum((record.progress for record in self.records), Counter[int]())
+        progress = Counter[int]()
+        for record in self.records:
+            progress.update(record.progress)
         first, ticks = round(self.start * TICKS_A_SECOND), round(self.seconds * TICKS_A_SECOND)
         width = min(ticks, round(window * TICKS_A_SECOND))
         sums = [0, *itertools.accumulate(progress[first + at] for at in range(ticks))]
@@ -96,13 +98,19 @@ def backup_counts(sizes: list[int], offered_bytes: float) -> list[int]:
     return counts
 
 
+def beginnings(prefix: str) -> list[str]:
+    """The longest first."""
+    return [prefix[:length] for length in range(len(prefix), -1, -1)]
+
+
 def terms_ended(statuses: list[Status], bad: set[str]) -> tuple[int, int]:
     """All that ended, and those of them that were for growth: a slot went from a good node to a new one."""
     old_nodes, ended, for_growth = {node["name"] for node in statuses[0]["nodes"]}, 0, 0
     for before, after in itertools.pairwise(statuses):
         has_grown = len(after["nodes"]) > len(old_nodes)
+        earlier = {it["prefix"]: it for it in before["supernodes"]}
         for now in after["supernodes"]:
-            was = next(it for it in before["supernodes"] if now["prefix"].startswith(it["prefix"]))
+            was = next(earlier[it] for it in beginnings(now["prefix"]) if it in earlier)
             left, came = set(was["peers"]) - set(now["peers"]), set(now["peers"]) - set(was["peers"])
             moves = min(len(left - bad), len(came - old_nodes)) + (has_grown and now["prefix"] != was["prefix"])
             terms = max(0, now["term"] - was["term"])
@@ -144,6 +152,13 @@ def afterwards(failures: list[str], settled_after: float | None) -> Mark:
     settling = "not settled" if settled_after is None else f"settled after {settled_after:.0f} s"
     passes = not failures and settled_after is not None and settled_after <= SETTLING_SECONDS
     return Mark("afterwards", f"{len(failures)} failed or wrong, {settling}", f"none, {SETTLING_SECONDS} s", passes)
+
+
+def of_a_night(
+    night: Night, statuses: list[Status], bad: set[str], failures: list[str], settled_after: float | None
+) -> list[Mark]:
+    of_clients = [bytes_done(night), worst_window(night), longest_stall(night)]
+    return [*of_clients, terms(statuses, bad), afterwards(failures, settled_after)]
 
 
 def no_fuller(percents: list[float]) -> Mark:

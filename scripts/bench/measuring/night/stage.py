@@ -36,11 +36,15 @@ def confine() -> None:
     run("ip", "link", "set", "lo", "up")
 
 
+def mount_memory(folder: Path) -> None:
+    # The size is only nominal, so that neither nodes nor caches take the file system for nearly full.
+    run("mount", "-t", "tmpfs", "-o", "size=4T,nr_inodes=100M", "night", folder)
+
+
 @contextlib.contextmanager
 def folder_in_memory() -> Iterator[Path]:
     with scratch_folder() as folder:
-        # The size is only nominal, so that neither nodes nor caches take the file system for nearly full.
-        run("mount", "-t", "tmpfs", "-o", "size=4T,nr_inodes=100M", "night", folder)
+        mount_memory(folder)
         try:
             yield folder
         finally:
@@ -63,13 +67,16 @@ class Stage:
         note(f"[{time.time() - self.began:4.0f} s] {text}")
 
     def add_clients(self, sizes: list[int], is_mixed: bool) -> list[Client]:
-        """Each has its own token. In a mixed crowd, nine in ten have the system image, and every other is a tenant that
-        seals. The others share a domain."""
-        clients = []
-        for rank, size in enumerate(sizes):
-            number, has_image, seals = len(self.clients) + rank, is_mixed and rank % 10 != 9, is_mixed and rank % 2 == 1
-            folder = self.folder / f"client-{number}"
-            clients.append(Client(self.grid.binary, folder, self.seed, number, size, has_image, seals))
+        first = len(self.clients)
+        return self.enrol([self.client(first + rank, rank, size, is_mixed) for rank, size in enumerate(sizes)])
+
+    def client(self, number: int, rank: int, size: int, is_mixed: bool) -> Client:
+        """In a mixed crowd, nine in ten have the system image, and every other is a tenant that seals."""
+        has_image, seals = is_mixed and rank % 10 != 9, is_mixed and rank % 2 == 1
+        return Client(self.grid.binary, self.folder / f"client-{number}", self.seed, number, size, has_image, seals)
+
+    def enrol(self, clients: list[Client]) -> list[Client]:
+        """Each gets its own token. Those that do not seal share a domain."""
 
         def enrol(client: Client) -> None:
             name = client.folder.name
@@ -134,7 +141,8 @@ class Stage:
             while not is_pinned(pids[name], core):
                 subprocess.run(["taskset", "-apc", str(core), str(pids[name])], capture_output=True)
         busy = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
-        self.rivals = [subprocess.Popen(busy, start_new_session=True) for _ in range(RIVALS)]
+        quiet = subprocess.DEVNULL
+        self.rivals = [subprocess.Popen(busy, stdout=quiet, stderr=quiet, start_new_session=True) for _ in range(RIVALS)]
 
     def end_starving(self) -> None:
         while self.rivals:
@@ -142,12 +150,12 @@ class Stage:
             rival.send_signal(signal.SIGKILL)
             rival.wait()
 
-    def check(self) -> int:
+    def check(self, at_once: int | None = None) -> int:
         """Restores and compares every version that is kept, from free disks. Returns the bytes."""
         self.end_starving()
         self.disks.set_free(True)
         clients = sorted(self.clients, key=lambda it: -it.size)
-        records = self.perform([(check, it, Plan(0)) for it in clients], len(os.sched_getaffinity(0)))
+        records = self.perform([(check, it, Plan(0)) for it in clients], at_once or len(os.sched_getaffinity(0)))
         self.say("all backups have been restored")
         return sum(record.progress.total() for record in records)
 

@@ -30,6 +30,10 @@ def fullness(status: Status) -> float:
     return 100 * sum(node["used_bytes"] for node in nodes) / sum(node["capacity_bytes"] for node in nodes)
 
 
+def free_memory() -> int:
+    return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) << 10
+
+
 class Watch:
     """It samples each second inside a `with`. A status may be slow to come, so those have a thread of their own."""
 
@@ -54,8 +58,8 @@ class Watch:
         lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
         # All but idle and waiting for I/O.
         ticks = sum(int(line[at]) for line in lines if line[0] in self.cores for at in (1, 2, 3, 6, 7, 8))
-        free = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) << 10
-        return Sample(time.time(), self.disks.costs(), self.disks.loads(), ticks / os.sysconf("SC_CLK_TCK"), free)
+        busy = ticks / os.sysconf("SC_CLK_TCK")
+        return Sample(time.time(), self.disks.costs(), self.disks.loads(), busy, free_memory())
 
     def keep_sampling(self) -> None:
         while not self.is_over.wait(1):
@@ -84,36 +88,59 @@ class Watch:
         until the `day`. So it shows both."""
         dawn = night.start + night.seconds
         samples, later = self.between(night.start, dawn), self.between(dawn, dawn + day)
-        afterwards = total(later[-1].costs - later[0].costs, "ns") / 1e9
-        steps = samples[::WINDOW_SECONDS] if len(samples) > WINDOW_SECONDS else [samples[0], samples[-1]]
-        backups = [it for record in night.records for it in record.backups]
-        if not backups:
+        if not night.acknowledged_bytes():
             return ["no backup was acknowledged"]
         read, gigabytes = night.acknowledged_bytes(), max(1, night.mean_rate() * night.seconds) / GB
-        costs, shares = samples[-1].costs - samples[0].costs, arm_shares(samples[0], samples[-1])
-        rates = night.rates(WINDOW_SECONDS)[:: WINDOW_SECONDS * TICKS_A_SECOND]
-        waited, overslept = night.generator_lag()
         cpu = (samples[-1].busy_cpu_seconds - samples[0].busy_cpu_seconds) / gigabytes
         of_clients = sum(it.program_cpu for it in night.records) * GB / read
         of_generator = sum(it.generator_cpu for it in night.records) * GB / read
         return [
-            f"MB/s a disk: mean {night.mean_rate() / disks / MB:.1f}; each {WINDOW_SECONDS} s "
-            + " ".join(f"{rate / disks / MB:.0f}" for rate in rates),
-            f"arms busy: mean {statistics.fmean(shares):.0%}, busiest {max(shares):.0%}, longest queue "
-            f"{max(queued for it in samples for _, queued in it.loads.values()):.1f} s; busiest % each {WINDOW_SECONDS} s "
-            + " ".join(f"{100 * max(arm_shares(*pair)):.0f}" for pair in pairwise(steps)),
-            f"a GB: {total(costs, 'ns') / 1e9 / gigabytes:.1f} arm s, {total(costs, 'seeks') / gigabytes:.0f} seeks; "
-            f"{afterwards / gigabytes:.1f} arm s more in the {later[-1].time - later[0].time:.0f} s after. Arm s/seeks/MB:",
-            *(f"  {way} {by_kind(costs, way, gigabytes)}" for way in WAYS),
-            f"{len(backups)} backups read {read / GB:.1f} GB: {sum(it.new_bytes for it in backups) / read:.1%} new, "
-            f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
+            *explain_disks(night, disks, samples, later),
             f"CPU: {self.cpu_share(samples[0], samples[-1]):.0%} of {len(self.cores)} cores, "
-            f"{max(self.cpu_share(*pair) for pair in pairwise(steps)):.0%} at most; "
+            f"{max(self.cpu_share(*pair) for pair in windows(samples)):.0%} at most; "
             f"s a GB: clients {of_clients:.1f}, generator {of_generator:.1f}, grid {cpu - of_clients - of_generator:.1f}; "
             f"{min(it.free_memory for it in samples) / GB:.0f} GB free; "
             f"largest node {max(map(peak_memory_bytes, self.grid.pids('node').values())) / MB:.0f} MB",
-            f"generator: the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late",
+            explain_generator(night),
         ]
+
+
+def windows(samples: list[Sample]) -> list[tuple[Sample, Sample]]:
+    return list(pairwise(samples[::WINDOW_SECONDS] if len(samples) > WINDOW_SECONDS else [samples[0], samples[-1]]))
+
+
+def explain_disks(night: Night, disks: int, samples: list[Sample], later: list[Sample]) -> list[str]:
+    """The samples are those of the night, and of the time after it."""
+    afterwards = total(later[-1].costs - later[0].costs, "ns") / 1e9
+    backups = [it for record in night.records for it in record.backups]
+    read, gigabytes = night.acknowledged_bytes(), max(1, night.mean_rate() * night.seconds) / GB
+    costs, shares = samples[-1].costs - samples[0].costs, arm_shares(samples[0], samples[-1])
+    rates = night.rates(WINDOW_SECONDS)[:: WINDOW_SECONDS * TICKS_A_SECOND]
+    return [
+        f"MB/s a disk: mean {night.mean_rate() / disks / MB:.1f}; each {WINDOW_SECONDS} s "
+        + " ".join(f"{rate / disks / MB:.0f}" for rate in rates),
+        f"arms busy: mean {statistics.fmean(shares):.0%}, busiest {max(shares):.0%}, longest queue "
+        f"{max(queued for it in samples for _, queued in it.loads.values()):.1f} s; busiest % each {WINDOW_SECONDS} s "
+        + " ".join(f"{100 * max(arm_shares(*pair)):.0f}" for pair in windows(samples)),
+        f"a GB: {total(costs, 'ns') / 1e9 / gigabytes:.1f} arm s, {total(costs, 'seeks') / gigabytes:.0f} seeks; "
+        f"{afterwards / gigabytes:.1f} arm s more in the {later[-1].time - later[0].time:.0f} s after. Arm s/seeks/MB:",
+        *(f"  {way} {by_kind(costs, way, gigabytes)}" for way in WAYS),
+        f"{len(backups)} backups read {read / GB:.1f} GB: {sum(it.new_bytes for it in backups) / read:.1%} new, "
+        f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
+    ]
+
+
+def explain_generator(night: Night) -> str:
+    waited, overslept = night.generator_lag()
+    return f"generator: the worst client waited {waited:.0%} for its data, and woke {overslept:.2f} s late"
+
+
+def explain_fullness(statuses: list[Status]) -> str:
+    percents, last = [fullness(status) for status in statuses], statuses[-1]
+    return (
+        f"full: {percents[0]:.0f}% to {percents[-1]:.0f}%, {max(percents):.0f}% at most; at the end {last['health']}, "
+        f"{sum(it['moving_slots'] for it in last['supernodes'])} slots moving, {last['planned']['moves']} planned"
+    )
 
 
 def arm_shares(first: Sample, last: Sample) -> list[float]:
