@@ -47,6 +47,8 @@ pub(crate) struct Healer<'a> {
     hint: BaseHint<'a>,
     /// `None` until they have been listed.
     versions: Option<Vec<Root>>,
+    /// Those that have been left out, since they have lost a pointer block.
+    broken: Vec<Root>,
 }
 
 impl<'a> Healer<'a> {
@@ -54,7 +56,7 @@ impl<'a> Healer<'a> {
     pub fn new(upload: &'a Upload<'a>, hint: BaseHint<'a>, only: Option<&Root>) -> Option<Self> {
         let versions = only.map(|root| vec![root.clone()]);
         let may_be_lost = upload.client().gateways.faults(Duration::MAX).is_some_and(|it| it.loss_suspected);
-        (versions.is_some() || may_be_lost).then_some(Self { upload, hint, versions })
+        (versions.is_some() || may_be_lost).then_some(Self { upload, hint, versions, broken: Vec::new() })
     }
 
     /// Heals what the batch has the data for, and gives its new leaves the homes that they have in those versions.
@@ -69,14 +71,17 @@ impl<'a> Healer<'a> {
         }
     }
 
-    /// Heals the versions' lists, once the stream has given all the leaves that it can.
-    pub async fn finish(self) {
+    /// Heals the versions' lists, once the stream has given all the leaves that it can. Returns the versions that have lost
+    /// pointer blocks.
+    pub async fn finish(self) -> Vec<Root> {
         let mut seen = BTreeSet::new();
         for root in self.versions.iter().flatten() {
             if let Err(error @ Error::TimedOut(_)) = heal_lists(self.upload, root, &mut seen).await {
-                return tracing::warn!(%error, "going on without healing the lists of earlier versions");
+                tracing::warn!(%error, "going on without healing the lists of earlier versions");
+                return Vec::new();
             }
         }
+        self.broken
     }
 
     async fn try_to_heal(&mut self, batch: &mut Matched, encoder: &Encoder<'_>) -> Result<()> {
@@ -98,18 +103,21 @@ impl<'a> Healer<'a> {
         let start = self.hint.offset.saturating_add(batch.offset);
         let near = start.saturating_sub(bytes)..start.saturating_add(bytes.saturating_mul(2));
         let is_shared = |leaf: &Address| data.contains_key(&leaf.hash()) && !self.upload.detour.avoids(leaf);
-        let (mut shared, mut broken) = (BTreeSet::new(), Vec::new());
+        let (mut shared, mut unreadable) = (BTreeSet::new(), Vec::new());
         for versions in self.versions.as_deref().unwrap_or_default().chunks(VERSIONS_AT_ONCE) {
             let found = join_all(versions.iter().map(|root| self.leaves_of(root, near.clone(), &data))).await;
             for (root, leaves) in versions.iter().zip(found) {
                 match leaves {
                     Ok(leaves) => shared.extend(leaves.into_iter().filter(is_shared)),
                     Err(error @ Error::TimedOut(_)) => return Err(error),
-                    Err(_) => broken.push(root.address),
+                    Err(error) => {
+                        unreadable.push(root.address);
+                        self.broken.extend(matches!(error, Error::Broken(_)).then(|| root.clone()));
+                    }
                 }
             }
         }
-        self.versions.iter_mut().for_each(|versions| versions.retain(|root| !broken.contains(&root.address)));
+        self.versions.iter_mut().for_each(|versions| versions.retain(|root| !unreadable.contains(&root.address)));
         let lost = self.upload.missing(shared.clone()).await?;
         let new_leaf = |address: Address| NewLeaf::at(address, data[&address.hash()].clone());
         self.upload.writer.write_leaves(lost.into_iter().map(new_leaf).collect()).await?;
@@ -170,9 +178,9 @@ impl<'a> Healer<'a> {
 pub(crate) async fn heal_only_lists<'a>(upload: &'a Upload<'a>, hint: BaseHint<'a>, candidates: &[Root]) {
     let lacks_lists = upload.client().gateways.faults(Duration::MAX).is_some_and(|it| it.lacks_lists);
     if lacks_lists && candidates.iter().any(|root| root.facts.seal.is_some() || root.facts.has_deltas) {
-        let healer = Healer { upload, hint, versions: None };
+        let healer = Healer { upload, hint, versions: None, broken: Vec::new() };
         match healer.list_versions().await {
-            Ok(versions) => Healer { versions: Some(versions), ..healer }.finish().await,
+            Ok(versions) => drop(Healer { versions: Some(versions), ..healer }.finish().await),
             Err(error) => tracing::warn!(%error, "going on without healing the lists of earlier versions"),
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     future::{BoxFuture, try_join, try_join4},
     stream,
 };
@@ -27,7 +27,10 @@ use super::{
 };
 use crate::{
     Cache, Result,
-    heal::earlier::{Healer, heal_only_lists},
+    heal::{
+        earlier::{Healer, heal_only_lists},
+        pointers::heal_pointers,
+    },
     upload::Upload,
 };
 
@@ -122,7 +125,13 @@ impl<'a> Line<'a> {
             self.place_and_build(to_place, waves),
             sender.run(received(to_send)),
         ));
-        let ((), (), top, ()) = all.await?;
+        let (broken, (), top, ()) = all.await?;
+        // A small stream always gives the same tree.
+        if !self.is_small
+            && let Err(error) = heal_pointers(upload, broken, top.child).boxed().await
+        {
+            tracing::warn!(%error, "going on without healing the pointer blocks of earlier versions");
+        }
 
         if let Some(memo) = memo {
             client.host.compute(move || memo.publish()).await;
@@ -153,6 +162,7 @@ impl<'a> Line<'a> {
         knows_deltas && self.predecessor().is_none() && memo.is_some_and(Memo::knows_the_stream)
     }
 
+    /// Returns the earlier versions that the `healer` has found to lack pointer blocks.
     async fn scan_and_match(
         &self,
         mut batcher: Batcher<'_>,
@@ -160,7 +170,7 @@ impl<'a> Line<'a> {
         mut healer: Option<Healer<'_>>,
         encoder: &Encoder<'_>,
         matched: UnboundedSender<Matched>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Root>> {
         let has_packed_leaves = self.upload.sealer.seals() || self.candidates.iter().any(|it| it.facts.has_deltas);
         if self.reread.is_some() || has_packed_leaves {
             base.read_start().await?;
@@ -172,11 +182,11 @@ impl<'a> Line<'a> {
             }
             drop(matched.send(batch));
         }
-        match healer {
-            Some(healer) => healer.finish().await,
-            None => heal_only_lists(self.upload, self.hint, &self.candidates).await,
-        }
-        Ok(())
+        let Some(healer) = healer else {
+            heal_only_lists(self.upload, self.hint, &self.candidates).await;
+            return Ok(Vec::new());
+        };
+        Ok(healer.finish().await)
     }
 
     /// Encodes all batches at once, and passes them on in order.

@@ -24,7 +24,7 @@ mod commit;
 pub(crate) mod encode;
 pub(crate) mod line;
 pub(crate) mod options;
-mod place;
+pub(crate) mod place;
 mod recall;
 pub(crate) mod scan;
 pub(crate) mod send;

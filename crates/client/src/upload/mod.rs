@@ -30,7 +30,7 @@ pub(crate) use self::{
     receipt_table::{BlockRef, ReceiptTable, State, unknown},
     renewal::keep_receipts_valid,
     window::PERMIT_BYTES,
-    writer::{NewLeaf, Outgoing, Watched, write_some},
+    writer::{NewLeaf, Outgoing, Watched, room_in_a_write, write_some},
 };
 use crate::{
     Client, Error, Options, Progress, Result,

@@ -24,7 +24,7 @@ use super::{
     window::PERMIT_BYTES,
 };
 use crate::{
-    Error, Progress, Result,
+    Error, Options, Progress, Result,
     pacing::{CALLS_AT_ONCE, Pacing},
     progress::Counter,
     sealer::Payload,
@@ -144,8 +144,7 @@ impl<'a> Writer<'a> {
     async fn compress_and_write(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
         let bases = Vec::from_iter(leaves.iter_mut().map(|leaf| std::mem::take(&mut leaf.bases)));
         let uncompressed_bytes = data_bytes(&leaves) as u64;
-        // A wave that is one write keeps only one leader at work, and a bundle that just misses would take two.
-        let room = (self.session.client.options.write_bytes.min(MAX_WRITE_BYTES) / 32 * 22) as u64;
+        let room = room_in_a_write(self.session.client.options);
         // If they compress less than the last did, it is only the window that bounds the rest.
         let expected_bytes = uncompressed_bytes.min(uncompressed_bytes * room / self.data_in_a_write().max(1));
         let _memory = self.compressed_memory.acquire_many((expected_bytes as usize / PERMIT_BYTES) as u32).await;
@@ -257,6 +256,12 @@ pub(crate) async fn write_some(
         table.discard(&children);
     }
     written
+}
+
+/// What a bundle is meant to fill of a write. A wave that is one write keeps only one leader at work, and a bundle that just misses
+/// would take two.
+pub(crate) fn room_in_a_write(options: Options) -> u64 {
+    (options.write_bytes.min(MAX_WRITE_BYTES) / 32 * 22) as u64
 }
 
 fn data_bytes(leaves: &[NewLeaf]) -> usize {

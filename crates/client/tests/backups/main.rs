@@ -9,6 +9,7 @@ mod disks;
 mod faults;
 mod findings;
 mod grid;
+mod healing;
 mod homes;
 mod random;
 mod ranges;

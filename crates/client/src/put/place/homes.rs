@@ -31,7 +31,10 @@ use futures::future::try_join;
 use gridvault_api::Answer;
 use gridvault_block::{Address, ContentHash, Height, Home, Receipt};
 
-use super::placed::{Lookup, Placed};
+use super::{
+    bundles::{self, PointerHome, Recent, fewest_to_bundle},
+    placed::{Lookup, Placed},
+};
 use crate::{
     Chunking, Result,
     chunking::is_run_of_one_byte,
@@ -44,12 +47,6 @@ const LEAVES_PER_PROBE: usize = 4;
 const MAX_PROBES: usize = 16;
 /// A small stream may have no base. It probes at least this many, to find the head of its last version.
 const PROBES_IF_SMALL: usize = 3;
-/// A stream is private once this many bundles' worth of leaves in a row have found nothing, which is 8 MiB.
-const PRIVATE_AFTER: usize = 2;
-/// A private stream's bundle fills one write, with up to this many segments' worth of data, which is 16 MiB.
-const SEGMENTS_IN_BUNDLE: u64 = 4;
-/// Changes are sparse if fewer than one leaf in this many is new.
-const SPARSE: u64 = 32;
 /// A stream is short up to this many segments, which is 32 MiB. The first of several clones takes all updates for its own, and
 /// they are then stored twice. Only a short stream's are so few that the writes saved are worth that.
 const SHORT_SEGMENTS: u64 = 8;
@@ -57,25 +54,19 @@ const SHORT_SEGMENTS: u64 = 8;
 const SPILL_DISTANCE: u64 = 3;
 /// But within no more than about `1 / N` of the stream so far, or one shared leaf would scatter all of a short one.
 const SPILL_SHARE: u64 = 8;
-/// A home takes this many parents' worth of pointer blocks, which is 1 GiB of new data.
-const POINTERS_AT_HOME: usize = 4;
 /// A bundle tries this many leaves as its head, if their homes are stalled.
 const MAX_HEADS: usize = 4;
-/// How many of the stream's own leaves are remembered, at least. That is 2 GiB of new data, in 1.5 MiB.
-const RECENT_LEAVES: usize = 1 << 15;
 
 pub(super) struct Homes<'a> {
     upload: &'a Upload<'a>,
     is_small: bool,
-    /// The homes of the stream's latest leaves by short hash, in two generations. A leaf that comes again goes where it
-    /// went before.
-    recent: [BTreeMap<u64, Home>; 2],
+    /// A leaf that comes again goes where it went before.
+    recent: Recent<Home>,
     /// The homes in which leaves of the last wave were found. A stored bundle often runs on into the next wave.
     followed: BTreeSet<Home>,
     /// How many leaves have been bundled since the last sign of shared data.
     unshared_leaves: usize,
-    /// The home for new pointer blocks over bundles, and how many more it takes.
-    for_pointers: Option<(Home, usize)>,
+    for_pointers: PointerHome,
     last_bundle: Option<Home>,
     /// The present wave has new deltas.
     has_deltas: bool,
@@ -101,10 +92,10 @@ impl<'a> Homes<'a> {
         Self {
             upload,
             is_small,
-            recent: Default::default(),
+            recent: Recent::new(),
             followed: BTreeSet::new(),
             unshared_leaves: 0,
-            for_pointers: None,
+            for_pointers: PointerHome::new(upload.client().options.chunking),
             last_bundle: None,
             has_deltas: false,
             stream_bytes: 0,
@@ -126,7 +117,7 @@ impl<'a> Homes<'a> {
             if *standing == Standing::Movable
                 && let Some(payload) = payload
                 && payload.plain().is_none_or(|data| !is_run_of_one_byte(data))
-                && self.recent_home(child.address).is_none()
+                && self.recent.get(child.address.hash()).is_none()
                 && chosen.insert(child.address.hash(), (child.address.home(), Lookup::Due)).is_none()
             {
                 leaves.push(Homeless {
@@ -159,16 +150,13 @@ impl<'a> Homes<'a> {
                 return Placed::staying(block);
             }
             let own = block.child.address;
-            let repeated = || (self.recent_home(own).unwrap_or(own.home()), Lookup::Due);
+            let repeated = || (self.recent.get(own.hash()).unwrap_or(own.home()), Lookup::Due);
             let (home, lookup) = chosen.get(&own.hash()).copied().unwrap_or_else(repeated);
             Placed::moved(block, home, lookup)
         };
         let placed = blocks.into_iter().map(place).collect();
         self.upload.receipts.record(hits);
-        if self.recent[0].len() >= RECENT_LEAVES {
-            self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
-        }
-        self.recent[0].extend(chosen.iter().map(|(hash, (home, _))| (hash.short(), *home)));
+        self.recent.add_wave(chosen.iter().map(|(hash, (home, _))| (*hash, *home)));
         Ok(placed)
     }
 
@@ -178,10 +166,8 @@ impl<'a> Homes<'a> {
         let is_delta = |height: Height| height.is_leaf() && height.has_deltas();
         let is_own = |it: &&Placed| it.is_own || it.lookup == Lookup::Bundled || is_delta(it.child.subtree.height);
         let own = children.iter().find(is_own).filter(|_| !self.is_small).map(|it| it.child.address.home());
-        let fresh = (own.or_else(|| self.for_regrouped(children))?, POINTERS_AT_HOME * self.chunking().mean_children());
-        let (home, room) = self.for_pointers.filter(|(_, room)| *room > 0).unwrap_or(fresh);
-        self.for_pointers = Some((home, room - 1));
-        Some(home)
+        let fresh = own.or_else(|| self.for_regrouped(children))?;
+        Some(self.for_pointers.next(fresh))
     }
 
     /// A change can move the end of a segment, so that the next one has only leaves of the base and yet is new. What is written
@@ -189,10 +175,6 @@ impl<'a> Homes<'a> {
     pub fn for_regrouped(&self, children: &[Placed]) -> Option<Home> {
         let is_of_base = |it: &Placed| it.lookup == Lookup::InBase && it.child.subtree.height.is_leaf();
         self.last_bundle.filter(|_| (self.is_private() || self.has_deltas) && children.iter().all(is_of_base))
-    }
-
-    fn recent_home(&self, address: Address) -> Option<Home> {
-        self.recent.iter().find_map(|generation| generation.get(&address.hash().short())).copied()
     }
 
     fn chunking(&self) -> Chunking {
@@ -204,7 +186,7 @@ impl<'a> Homes<'a> {
     }
 
     fn is_private(&self) -> bool {
-        self.unshared_leaves >= PRIVATE_AFTER * self.chunking().mean_children()
+        bundles::is_private(self.chunking(), self.unshared_leaves)
     }
 
     /// Takes the five steps, and notes in `chosen` where each leaf goes. Returns the receipts of those that were found.
@@ -264,26 +246,17 @@ impl<'a> Homes<'a> {
     }
 
     fn cut_into_bundles<'l>(&self, leaves: &'l [Homeless]) -> Vec<&'l [Homeless]> {
-        // Nobody else cuts a private stream, so its bundles can be as few and as large as writes allow.
-        let total: u64 = leaves.iter().map(|leaf| leaf.bytes).sum();
-        let segment = self.chunking().mean_segment_bytes();
-        // A wave with deltas spans much of the stream, so it is the disks' syncs that count, and not the leaders' cores.
-        let most = (self.upload.writer.data_in_a_write() * if self.has_deltas { 2 } else { 1 })
-            .clamp(segment / 2, SEGMENTS_IN_BUNDLE * segment);
-        let enough = total.div_ceil(total.div_ceil(most).max(1));
-        let (mut bundles, mut start, mut bytes) = (Vec::new(), 0, 0);
-        for (end, leaf) in (1..).zip(leaves) {
-            bytes += leaf.bytes;
-            let is_full = match self.is_private() || self.has_deltas {
-                true => bytes >= enough,
-                false => !self.is_small && self.chunking().ends_pointer(end - start, leaf.own.hash()),
-            };
-            if is_full || end == leaves.len() {
-                bundles.push(&leaves[start..end]);
-                (start, bytes) = (end, 0);
-            }
-        }
-        bundles
+        let cuts = if self.is_private() || self.has_deltas {
+            // Nobody else cuts a private stream, so its bundles can be as few and as large as writes allow. A wave with deltas
+            // spans much of the stream, so it is the disks' syncs that count, and not the leaders' cores.
+            let most = self.upload.writer.data_in_a_write() * if self.has_deltas { 2 } else { 1 };
+            bundles::by_bytes(bundles::within_limits(self.chunking(), most), leaves.iter().map(|leaf| leaf.bytes))
+        } else if self.is_small {
+            return vec![leaves];
+        } else {
+            bundles::by_content(self.chunking(), leaves.iter().map(|leaf| leaf.own.hash()))
+        };
+        cuts.into_iter().map(|bundle| &leaves[bundle]).collect()
     }
 
     /// Announces a head for each bundle: its least hash whose home is not stalled. Returns the heads.
@@ -331,12 +304,6 @@ impl<'a> Homes<'a> {
         };
         self.upload.writer.write_leaves(blocks.iter().filter_map(claim).collect()).await
     }
-}
-
-/// So many new leaves are bundled, whoever's they seem, in a wave which spans this many bytes: 16 to 64.
-fn fewest_to_bundle(chunking: Chunking, wave_bytes: u64) -> usize {
-    let mean = chunking.mean_children() as u64;
-    (wave_bytes / chunking.mean_leaf_bytes() as u64 / SPARSE).clamp((mean / 4).max(2), mean) as usize
 }
 
 /// The leaves that got this `answer` at their own homes, and were found at no other.

@@ -1,8 +1,9 @@
 //! The fourth stage: gives each block its home, and so its address.
 //!
-//! `waves` gathers the blocks that are placed together, and `homes` bundles the new ones. No block goes to a supernode that
-//! is down.
+//! `waves` gathers the blocks that are placed together, and `homes` bundles the new ones, by the rules in `bundles`. No
+//! block goes to a supernode that is down.
 
+pub(crate) mod bundles;
 mod homes;
 pub(crate) mod placed;
 pub(crate) mod waves;

@@ -17,7 +17,7 @@ use crate::{Chunking, Options, Result, sealer::Sealer, upload::PERMIT_BYTES};
 
 /// A batch spans at most about this many segments. Blocks without data take little of the window, and a batch of them
 /// could otherwise span more of the base than its cache holds.
-const MAX_SEGMENTS_IN_BATCH: u64 = 64;
+pub(crate) const MAX_SEGMENTS_IN_BATCH: u64 = 64;
 /// A freed leaf fills a batch this many times less than its data did. Such a batch must stay much shorter than a wave.
 const FREED_IN_BATCH: usize = 2;
 /// And it takes this many times less of the window. It needs no memory, but the batches that await receipts must be few.
