@@ -1,5 +1,7 @@
 # 3833. A budget of each disk's time
 
+> **Partly overturned.** Each urgency now has its own share, and repair gets the idle time ([4130](4130-each-urgency-has-its-own-share.md)).
+
 **Problem.** The budget counted a node's bytes, and seeks were free. During backups it allowed 67 MiB/s, which in steps of half a MiB is more than a hard disk
 can do at all. From a rebuild on, some arm was fully busy for half a minute ([3550](3550-a-night-on-emulated-hard-disks.md)).
 

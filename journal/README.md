@@ -292,6 +292,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3831 [Long steps leave the network's threads](3831-long-steps-leave-the-networks-threads.md)
 - 3832 [What a disk's reserve has to hold](3832-what-a-disks-reserve-has-to-hold.md)
 - 3833 [A budget of each disk's time](3833-a-budget-of-each-disks-time.md)
+- 4130 [Each urgency has its own share of a disk](4130-each-urgency-has-its-own-share.md)
+- 4131 [Busy disks were read only to show that they work](4131-reads-of-no-bytes.md)
 
 ## Testing
 

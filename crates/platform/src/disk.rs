@@ -27,13 +27,21 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Queues a job for this disk's own threads. Jobs may run in any order, and run even if nobody waits for them.
     fn submit(&self, job: Job);
+
+    /// The same for a job that returns the step which hands over its result. A simulated disk lets time pass between them.
+    fn submit_with_answer(&self, job: Box<dyn FnOnce() -> Job + Send>) {
+        self.submit(Box::new(move || job()()));
+    }
 }
 
 impl dyn Disk {
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce(&dyn Files) -> T + Send + 'static) -> T {
         let (done, outcome) = completion();
         let files = self.files();
-        self.submit(Box::new(move || done.send(job(&*files))));
+        self.submit_with_answer(Box::new(move || {
+            let result = job(&*files);
+            Box::new(move || done.send(result))
+        }));
         outcome.await
     }
 }

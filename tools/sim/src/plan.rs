@@ -323,6 +323,7 @@ impl Plan {
             link_bytes_per_second: dice.scale(256 << 10..=4 << 20),
             disk_iops: dice.scale(50..=500),
             disk_bytes_per_second: dice.scale(128 << 10..=4 << 20),
+            has_exact_disk_times: false,
         });
         self.activities.extend([Activity::BackUp; 3]);
         self.users = dice.within(4..=8);

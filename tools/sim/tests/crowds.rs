@@ -95,6 +95,7 @@ fn p1_restores_from_nodes_that_are_short_of_cpu_all_finish() {
         link_bytes_per_second: 678_897,
         disk_iops: 78,
         disk_bytes_per_second: 4_066_530,
+        has_exact_disk_times: false,
     };
     let mut shape = Shape { nodes: 12, hardware: Some(hardware), ..Shape::default() };
     shape.settings.container_bytes = 1803;

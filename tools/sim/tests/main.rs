@@ -7,6 +7,7 @@ mod budget;
 mod checkpoints;
 mod collection;
 mod crowds;
+mod disk_time;
 mod disks;
 mod full;
 mod handover;

@@ -16,6 +16,7 @@ fn a_new_term_takes_writes_while_its_disks_delete_the_files_of_many_supernodes()
         link_bytes_per_second: 1 << 30,
         disk_iops: 2000,
         disk_bytes_per_second: 1 << 30,
+        has_exact_disk_times: false,
     };
     let mut shape = Shape { nodes: 12, hardware: Some(hardware), ..Shape::default() };
     (shape.settings.slots_per_node, shape.settings.container_bytes) = (32, 512);

@@ -84,6 +84,7 @@ fn grid_with_queues() -> SimGrid {
         link_bytes_per_second: 1 << 30,
         disk_iops: 1_000,
         disk_bytes_per_second: 1 << 30,
+        has_exact_disk_times: false,
     };
     grid_with(|shape| shape.hardware = Some(hardware))
 }

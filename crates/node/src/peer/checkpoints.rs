@@ -236,16 +236,16 @@ impl Checkpoints {
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
         let reservation = self.store.reserve_for_checkpoint(piece.len())?;
-        self.store.in_background(self.store.write_reserved(reservation, file, offset, piece)).await
+        self.store.in_background(Urgency::High, self.store.write_reserved(reservation, file, offset, piece)).await
     }
 
     async fn sync_and_verify(&self, file: FileName, run: Run) -> Result<(), Fault> {
-        self.store.in_background(self.store.run(move |volume| volume.sync_if_there(file))).await?;
+        self.store.in_background(Urgency::High, self.store.run(move |volume| volume.sync_if_there(file))).await?;
         let mut checking = run.check();
         while !checking.is_done() {
             let step =
                 move |volume: &Volume| checking.step(&|_: &Run, offset, length| volume.read(file, offset, length));
-            checking = self.store.in_background(self.store.run(step)).await?;
+            checking = self.store.in_background(Urgency::High, self.store.run(step)).await?;
         }
         Ok(())
     }

@@ -341,7 +341,7 @@ impl Filler {
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let takes_over = request.takes_over.clone();
         let read = self.store.run(move |volume| Ok(Image::from_disk(volume, request)));
-        let mut image = self.store.in_background(read).await?;
+        let mut image = self.store.in_background(urgency, read).await?;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
         let known = self.checks.of_file(&shard, container);
         if !shard.is_owners(&supernode) {
@@ -436,8 +436,8 @@ impl Filler {
                         self.checks.note(&shard, container, pass);
                     }
                     let read_back = was_rotten || image.unread || !keep.is_empty();
-                    self.install(&shard, container, NewFile { bytes: image.bytes, extent, read_back, keep }, share)
-                        .await?;
+                    let new = NewFile { bytes: image.bytes, extent, read_back, keep };
+                    self.install(&shard, container, new, share, urgency).await?;
                 }
                 if is_whole {
                     for file in self.store.volume.side_files(own_file(&shard, container)) {
@@ -454,7 +454,7 @@ impl Filler {
                     self.checks.forget(shard.prefix, container, shard.slot);
                 }
                 let new = NewFile { bytes: image.bytes, extent, read_back: was_rotten || !keep.is_empty(), keep };
-                self.install(&shard, container, new, share).await?;
+                self.install(&shard, container, new, share, urgency).await?;
             }
             Ok(())
         };
@@ -674,6 +674,7 @@ impl Filler {
         container: ContainerId,
         NewFile { bytes, extent, read_back, keep }: NewFile,
         share: impl Fn(Room) -> u64,
+        urgency: Urgency,
     ) -> Result<(), Fault> {
         if extent.parity_four > 0 {
             gridvault_protocol::mark("a file with only the 8+4 blocks of a container");
@@ -683,7 +684,7 @@ impl Filler {
         let reservation = self.store.reserve_for_container(bytes.len(), share).await;
         let reservation = reservation.inspect_err(|_| self.checks.note_lack_of_room(shard, container))?;
         let bytes = Bytes::from(bytes);
-        self.write_draft(draft, &bytes, reservation).await?;
+        self.write_draft(draft, &bytes, reservation, urgency).await?;
         if read_back && let Err(fault) = self.store.run(move |volume| volume.read_back(draft, &bytes)).await {
             self.store.remove(draft).await?;
             return Err(fault);
@@ -700,7 +701,13 @@ impl Filler {
     }
 
     /// A hard disk gets the file in pieces, so that no commit waits for all of it.
-    async fn write_draft(&self, draft: FileName, bytes: &Bytes, reservation: Reservation) -> Result<(), Fault> {
+    async fn write_draft(
+        &self,
+        draft: FileName,
+        bytes: &Bytes,
+        reservation: Reservation,
+        urgency: Urgency,
+    ) -> Result<(), Fault> {
         let (length, reservation) = (bytes.len().max(1), Arc::new(reservation));
         let piece_bytes = if self.store.is_contended() { self.step_bytes } else { length };
         for offset in (0..length).step_by(piece_bytes) {
@@ -710,9 +717,10 @@ impl Filler {
                 let _reservation = reservation;
                 volume.write(draft, offset as u64, &piece)?;
                 volume.measure_space();
-                volume.sync(draft)
+                // Each sync of a growing file costs a commit of the file system.
+                if offset + piece_bytes < length { volume.write_out(&[draft]) } else { volume.sync(draft) }
             };
-            self.store.in_background(self.store.run(write)).await?;
+            self.store.in_background(urgency, self.store.run(write)).await?;
         }
         Ok(())
     }

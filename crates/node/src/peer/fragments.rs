@@ -250,9 +250,9 @@ impl FragmentReader {
         let period = term.map(|term| Period { term, scrub_pass: scrub_pass(&self.map) });
         let read = match period.and_then(|period| self.salvaged.recall(period, &request.spans)) {
             Some(known) => known,
-            None => self.store.in_background(self.read(request, read_spans, period)).await?,
+            None => self.store.in_background(urgency, self.read(request, read_spans, period)).await?,
         };
-        Ok(FragmentsRead { load: self.store.load(), ..read })
+        Ok(FragmentsRead { load: self.store.load(urgency), ..read })
     }
 
     /// What has to be salvaged is remembered for that period.

@@ -72,7 +72,7 @@ impl LogReader {
         let length = MAX_MESSAGE_BYTES.min(length as usize);
         let read = self.reads.run(move |volume| volume.read(run_file(prefix, run), offset, length));
         let Some(urgency) = urgency else { return read.await.map(Bytes::from) };
-        let piece = self.store.in_background(read).await?;
+        let piece = self.store.in_background(urgency, read).await?;
         self.budget.spend(piece.len(), urgency).await;
         Ok(piece.into())
     }

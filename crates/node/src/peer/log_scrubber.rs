@@ -66,12 +66,15 @@ impl LogScrubber {
                         cached.inspect(|file| volume.evict(*file));
                         checking.step(&run_reader(volume, shard.prefix))
                     };
-                    checking = self.store.in_background(self.read_or_drop(&replica, shard, &log, check)).await?;
+                    checking = self
+                        .store
+                        .in_background(Urgency::Normal, self.read_or_drop(&replica, shard, &log, check))
+                        .await?;
                 }
             }
             self.checkpoints.spend(&replica, log.bytes() as usize, Urgency::Normal).await;
             let verify = self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix));
-            self.store.in_background(verify).await?;
+            self.store.in_background(Urgency::Normal, verify).await?;
             replica.check_joined(shard.term)?;
             replica.status.lock().checked = Some(pass);
             Ok(())

@@ -9,13 +9,14 @@ use crate::budget::rest;
 
 pub(super) struct Gauges {
     clients: Mutex<Gauge>,
-    background: Mutex<Gauge>,
+    /// By urgency.
+    background: [Mutex<Gauge>; Urgency::Awaited as usize + 1],
     started: Instant,
 }
 
 impl Gauges {
     pub fn new() -> Self {
-        Self { clients: Mutex::default(), background: Mutex::default(), started: Instant::now() }
+        Self { clients: Mutex::default(), background: Default::default(), started: Instant::now() }
     }
 
     fn begin<'a>(&self, gauge: &'a Mutex<Gauge>) -> UnderWay<'a> {
@@ -39,10 +40,10 @@ impl Store {
         self.gauges.begin(&self.gauges.clients)
     }
 
-    /// Does a `piece` of background work [in turn](Self::in_turn), and charges the disk's budget with its time.
-    pub async fn in_background<T>(&self, piece: impl Future<Output = T>) -> T {
+    /// Does a `piece` of background work [in turn](Self::in_turn), and charges its time to the budget of its urgency.
+    pub async fn in_background<T>(&self, urgency: Urgency, piece: impl Future<Output = T>) -> T {
         let timed = async {
-            let _under_way = self.gauges.begin(&self.gauges.background);
+            let _under_way = self.gauges.begin(&self.gauges.background[urgency as usize]);
             piece.await
         };
         self.in_turn(Work::Background, timed).await
@@ -50,11 +51,16 @@ impl Store {
 
     /// Waits until the disk's budget has time for more work of this urgency.
     pub async fn rest(&self, urgency: Urgency) {
-        rest(self.load(), urgency).await;
+        rest(self.load(urgency), urgency).await;
     }
 
-    pub fn load(&self) -> Load {
+    /// Whether this is a hard disk that its clients keep busy.
+    pub fn is_arm_busy(&self) -> bool {
+        self.is_contended() && self.load(Urgency::Awaited).is_busy()
+    }
+
+    pub fn load(&self, urgency: Urgency) -> Load {
         let Gauges { clients, background, started } = &self.gauges;
-        Load::of(&clients.lock(), &background.lock(), started.elapsed())
+        Load::of(&clients.lock(), &background[urgency as usize].lock(), started.elapsed())
     }
 }

@@ -127,8 +127,19 @@ impl Store {
     /// What the disk's files may grow to, so that it is not full even with two segments of the journal. Moves are
     /// planned by this.
     pub(super) fn limit_bytes(&self) -> u64 {
-        let journal = 2 * (self.capacity_bytes / 64).min(self.limits.segment_bytes);
-        self.volume.used_bytes() + self.bytes_until_full().unwrap_or(0).saturating_sub(journal)
+        self.counted_bytes() + self.bytes_until_full().unwrap_or(0).saturating_sub(self.journal_bytes())
+    }
+
+    /// Two segments of a disk that is nearly full.
+    fn journal_bytes(&self) -> u64 {
+        2 * (self.capacity_bytes / 64).min(self.limits.segment_bytes)
+    }
+
+    /// What counts against the capacity. The reserve holds the journal, or a disk would be full only while it takes backups.
+    fn counted_bytes(&self) -> u64 {
+        // Repairs must still have room on a disk that is just full.
+        let held = self.journal_bytes().min(reserve(self.capacity_bytes) / 4);
+        self.volume.used_bytes().saturating_sub(self.volume.passing_bytes().min(held))
     }
 
     /// For a new checkpoint beside the old one, and a round result that names every block. With small blocks, it can be
@@ -140,8 +151,7 @@ impl Store {
     fn bytes_until_full(&self) -> Option<u64> {
         let reserve = reserve(self.capacity_bytes);
         let (headroom, space) = (self.headroom_bytes(), self.volume.space());
-        let of_capacity =
-            self.capacity_bytes.checked_sub(self.volume.used_bytes() + reserve.max(reserve / 2 + headroom));
+        let of_capacity = self.capacity_bytes.checked_sub(self.counted_bytes() + reserve.max(reserve / 2 + headroom));
         let of_file_system = space.free_bytes.checked_sub(self.volume.margin(LEFT_BY_BACKUPS) + headroom);
         of_capacity.min(of_file_system).filter(|_| !self.volume.is_overflowing())
     }

@@ -75,7 +75,11 @@ impl Store {
 
     /// Does one `piece` of work, which should take about a seek and a MiB or two, and wait for nothing but this disk.
     pub async fn in_turn<T>(&self, work: Work, piece: impl Future<Output = T>) -> T {
-        if self.is_contended() { self.turns.take(work, piece).await } else { piece.await }
+        if !self.is_contended() {
+            return piece.await;
+        }
+        gridvault_protocol::mark("work that takes turns on a hard disk");
+        self.turns.take(work, piece).await
     }
 }
 

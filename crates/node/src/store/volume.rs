@@ -259,6 +259,16 @@ impl Volume {
         self.sizes.lock().used_bytes
     }
 
+    /// The part of [`Self::used_bytes`] that is in the journal and in drafts.
+    pub(super) fn passing_bytes(&self) -> u64 {
+        self.sizes
+            .lock()
+            .lengths
+            .range(FileName::Journal(0)..=FileName::Draft(u64::MAX))
+            .map(|(_, length)| length)
+            .sum()
+    }
+
     pub fn state_bytes(&self) -> u64 {
         self.sizes.lock().state_bytes
     }
@@ -674,7 +684,7 @@ impl Volume {
     }
 
     /// Passes all that the files have, with their tails, on to the device. See [`Files::write_back`].
-    pub(super) fn write_out(&self, names: &[FileName]) -> io::Result<()> {
+    pub fn write_out(&self, names: &[FileName]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.write_tail(*name))?;
         self.change(|files| files.write_back(&Vec::from_iter(names.iter().map(FileName::to_string))))
     }

@@ -43,9 +43,9 @@ impl TaskPlanner<'_> {
         let own = self.rewritable().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| is_wasteful(&finding.container) || (self.erasing && self.has_void_tail(finding)));
-        if self.worthwhile_percent() < AMPLE_GARBAGE_PERCENT {
-            // Scarce room needs the most free space for the least copying. Otherwise containers stay in the order in
-            // which they were made, so that neighbours are merged.
+        if self.worthwhile_percent() < AMPLE_GARBAGE_PERCENT || self.busy {
+            // Scarce room or time needs the most free space for the least copying. Otherwise containers stay in the order
+            // in which they were made, so that neighbours are merged.
             wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         }
         let is_small = |finding: &&Finding| {

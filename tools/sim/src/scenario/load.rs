@@ -43,6 +43,7 @@ impl Hardware {
         link_bytes_per_second: (125 << 20) / SCALE,
         disk_iops: 5_000,
         disk_bytes_per_second: (500 << 20) / SCALE,
+        has_exact_disk_times: false,
     };
 
     /// A hard disk, which is what runs out.
@@ -54,6 +55,15 @@ impl Hardware {
         link_bytes_per_second: (125 << 20) / SCALE,
         disk_iops: 100,
         disk_bytes_per_second: (25 << 20) / SCALE,
+        has_exact_disk_times: false,
+    };
+
+    /// The drive of `scripts/bench/night`, which a node always knows for a hard disk.
+    pub const EXACT_HARD_DISK: Self = Self {
+        disk_iops: 125,
+        disk_bytes_per_second: 150_000_000 / SCALE,
+        has_exact_disk_times: true,
+        ..Self::HARD_DISK
     };
 }
 

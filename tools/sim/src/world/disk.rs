@@ -336,9 +336,14 @@ impl Disk for Mounted {
     }
 
     fn submit(&self, job: Job) {
+        self.submit_with_answer(Box::new(move || (job(), Box::new(|| ()) as Job).1));
+    }
+
+    fn submit_with_answer(&self, job: Box<dyn FnOnce() -> Job + Send>) {
         if self.process.is_dead() {
             return;
         }
+        let is_exact = self.process.queues.as_ref().is_some_and(|it| it.hardware.has_exact_disk_times);
         let (disk, pool) = (self.disk.clone(), self.pool.clone());
         self.process.spawn(async move {
             let longest = match disk.fault() {
@@ -354,8 +359,9 @@ impl Disk for Mounted {
                 sleep(Duration::from_millis(250)).await;
             }
             match pool {
-                Some(pool) => pool.run(job).await,
-                None => job(),
+                Some(pool) if is_exact => (pool.run(job).await)(),
+                Some(pool) => pool.run(|| job()()).await,
+                None => job()(),
             }
         });
     }

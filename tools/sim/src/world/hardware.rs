@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_platform::{Job, Lane};
+use gridvault_platform::Lane;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -40,6 +40,11 @@ pub struct Hardware {
     /// A sync, a rename, a removal and a read of a container each take one operation. Other reads hit the page cache.
     pub disk_iops: u64,
     pub disk_bytes_per_second: u64,
+    /// Whether a disk job's result stays hidden until its time has passed. Otherwise a task that something else wakes sees
+    /// it early, and one such sync makes a node take the disk for an SSD.
+    ///
+    /// Off in the tests whose limits were set without it. Set it to test turns and the budget of time (journal 4130).
+    pub has_exact_disk_times: bool,
 }
 
 fn time_for(amount: u64, per_second: u64) -> Duration {
@@ -113,14 +118,15 @@ impl Pool {
 
     /// What a job costs is known only when it has run, and by then it has sent its result. So the tasks that it wakes
     /// are held back until the cost is paid. A task that something else wakes meanwhile sees the result early.
-    pub async fn run(&self, job: Job) {
+    pub async fn run<T>(&self, job: impl FnOnce() -> T) -> T {
         let _thread = self.threads.acquire().await;
         self.settle();
         HELD.set(Some(Vec::new()));
-        job();
+        let result = job();
         let (held, owed) = (HELD.take(), take(&mut *self.owed.lock()));
         self.resource.spend(owed).await;
         held.into_iter().flatten().for_each(Waker::wake);
+        result
     }
 }
 
@@ -227,6 +233,7 @@ mod tests {
         link_bytes_per_second: 10_000_000,
         disk_iops: 100,
         disk_bytes_per_second: 1_000_000,
+        has_exact_disk_times: false,
     };
 
     async fn millis(work: impl Future) -> u128 {

@@ -356,6 +356,7 @@ fn r13_the_repair_of_a_container_with_a_block_that_cannot_be_decoded_ends() {
         link_bytes_per_second: 448_269,
         disk_iops: 108,
         disk_bytes_per_second: 492_185,
+        has_exact_disk_times: false,
     };
     let mut shape = Shape { hardware: Some(hardware), ..Shape::default() };
     shape.settings.container_bytes = 1 << 20;

@@ -98,8 +98,13 @@ impl Reconciler {
     ) -> Result<Vec<u8>, Fault> {
         match task {
             MaintenanceTask::Fill { container, slots, urgency, up_to } => {
-                let is_drain = *urgency == Urgency::Deferrable && self.is_draining(slots);
-                let urgency = if is_drain { Urgency::Normal } else { *urgency };
+                let urgency = match urgency {
+                    Urgency::Deferrable if self.is_draining(slots) => {
+                        self.urgency_of_tidying(state).max(Urgency::Normal)
+                    }
+                    Urgency::Deferrable => self.urgency_of_tidying(state),
+                    _ => *urgency,
+                };
                 return Ok(self.fill_in_place(state, *container, &blocks, slots, urgency, *up_to).await?.rotten_slots);
             }
             MaintenanceTask::OverdueScrub { container, slots } => {
@@ -154,6 +159,15 @@ impl Reconciler {
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
         }
         Ok(Vec::new())
+    }
+
+    /// Moves and rewrites wait for each other, so all of them are as urgent as the most urgent. An operator waits for a
+    /// collection, the next moves wait for a split, and backups will soon wait for a disk that is nearly full.
+    fn urgency_of_tidying(&self, state: &State) -> Urgency {
+        let is_awaited = self.map.current().is_ok_and(|map| map.collection.compacted < map.collection.requested)
+            || state.index.containers().keys().next().is_some_and(|oldest| state.inherits(*oldest));
+        let least = if is_awaited { Urgency::Normal } else { Urgency::Deferrable };
+        least.max(Urgency::of_freeing_space(self.free_percent.load(Relaxed)))
     }
 
     /// Whether an operator is waiting for one of these slots to leave its previous owner.
@@ -284,10 +298,7 @@ impl Reconciler {
         conversion: Option<Conversion>,
     ) -> Result<(), Fault> {
         let (map, mut copies, mut recodings) = (self.map.current()?, Vec::new(), Vec::new());
-        // An operator waits for a collection, and moves wait for a split.
-        let is_awaited = map.collection.compacted < map.collection.requested
-            || blocks.iter().any(|(_, location)| state.inherits(location.container));
-        let urgency = if is_awaited || conversion.is_some() { Urgency::Normal } else { Urgency::Deferrable };
+        let urgency = if conversion.is_some() { Urgency::Normal } else { self.urgency_of_tidying(state) };
         for (address, location) in blocks.into_iter().filter(|(address, _)| state.index.damage(address).is_none()) {
             // A split moves all of a supernode's bytes, so it leaves to the owners whatever they can copy.
             let Location { container, payload, .. } = location;

@@ -163,6 +163,7 @@ impl Reconciler {
         let bytes = locations.iter().map(|it| it.payload.compressed_bytes as usize).sum();
         hurried_once(|| self.is_space_awaited(), urgency, |urgency| self.budget.spend(bytes, urgency)).await;
         // The owners pay for these bytes when they fill. One that waited for its budget now would be decoded around.
+        // So the reads of all rewrites have one share of a disk's time, apart from their writes.
         let purpose = Purpose::Background(Urgency::Awaited);
         let (supernode, reading) = (self.chain.in_map()?, Progress::default());
         let blocks = self.block_reader.gather_many(&[(&supernode, locations.to_vec())], purpose, &reading).await;

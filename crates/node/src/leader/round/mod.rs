@@ -269,7 +269,7 @@ impl Collector {
             let (store, mut children) = (&self.chain.disk.store, Vec::new());
             for parents in sending.parents().chunks(PARENTS_PER_PIECE) {
                 store.rest(Urgency::High).await;
-                children.extend(store.in_background(self.chain.children(parents)).await?);
+                children.extend(store.in_background(Urgency::High, self.chain.children(parents)).await?);
             }
             let children: Vec<_> = children.into_iter().collect::<Option<_>>().ok_or_else(moved_on)?;
             self.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
