@@ -25,7 +25,9 @@ use crate::{Node, peer::Peer, rpc::Rpc};
 impl Node {
     pub(crate) async fn attest(&self, Attest { holder, terms }: Attest) -> Result<Attestation, Fault> {
         let peer = self.peer(holder)?;
-        peer.inventory.device.at_once().await?;
+        // Only the coordinator names no term. It asks before a node is given up (R20).
+        let device = &peer.inventory.device;
+        if terms.is_empty() { device.at_once().await } else { device.by_sync_if_busy().await }?;
         // In a later term the fragments may lie on other disks, and another leader may know of a loss.
         let map = self.map.current()?;
         if !terms.iter().all(|(prefix, term)| map.supernodes.get(prefix).is_some_and(|it| it.term <= *term)) {

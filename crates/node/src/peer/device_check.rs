@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
-use gridvault_protocol::read_ration::ReadRation;
+use gridvault_protocol::read_ration::{READ_EVERY, ReadRation};
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
@@ -46,8 +46,32 @@ impl DeviceCheck {
     /// does not queue behind restores.
     pub async fn at_once(&self) -> Result<(), Fault> {
         let _place = self.places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
-        let works = self.read(self.reads.ask()).await;
-        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+        self.read_or_fail(self.reads.ask()).await
+    }
+
+    /// Like [`Self::at_once`], for a leader that vouches for blocks. While a node is away, or after a split, all leaders ask
+    /// all the time. So a hard disk that backups keep busy answers by its next sync, as it does in a roll call.
+    pub async fn by_sync_if_busy(&self) -> Result<(), Fault> {
+        if self.store.is_arm_busy() && self.has_read_lately() {
+            let _place = self.places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
+            let hope = SYNC_WAIT.saturating_sub(self.store.idle_for());
+            if timeout(hope, self.syncs_and_has_its_files()).await == Ok(true) {
+                gridvault_protocol::mark("a busy disk that attests by a sync");
+                return Ok(());
+            }
+        }
+        self.at_once().await
+    }
+
+    /// Like [`Self::at_once`], for a deletion. That needs a read, but can wait. So those who ask a hard disk that backups keep
+    /// busy share two reads a second.
+    pub async fn by_read_in_turn(&self) -> Result<(), Fault> {
+        let _place = self.places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
+        let (asked, last) = (self.reads.ask(), *self.last_read.lock());
+        if let Some(last) = last.filter(|_| self.store.is_arm_busy()) {
+            sleep_until(last + READ_EVERY).await;
+        }
+        self.read_or_fail(asked).await
     }
 
     /// Like [`Self::at_once`], for a roll call. Any sync or check that the disk makes anyway answers it. Only if there is
@@ -55,7 +79,7 @@ impl DeviceCheck {
     pub async fn in_turn(&self, is_for_one_backup: bool) -> bool {
         let Ok(_place) = self.places.try_acquire() else { return false };
         let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
-        let may_sync = self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY);
+        let may_sync = self.has_read_lately();
         let hopes = may_sync && self.store.is_hard_disk();
         let hope = if hopes { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
         tokio::select! {
@@ -65,6 +89,15 @@ impl DeviceCheck {
             () = self.until_granted(is_for_one_backup, hope) => {}
         }
         self.read(asked).await
+    }
+
+    fn has_read_lately(&self) -> bool {
+        self.last_read.lock().is_some_and(|at| at.elapsed() < BUSY_DISK_READS_EVERY)
+    }
+
+    async fn read_or_fail(&self, asked: Asked) -> Result<(), Fault> {
+        let works = self.read(asked).await;
+        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
     }
 
     async fn syncs_and_has_its_files(&self) -> bool {

@@ -133,7 +133,7 @@ impl InventoryReader {
             self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
         }
         // Shared, since a drain has all leaders ask at once, and a read for each would outlast their patience for good.
-        self.device.at_once().await.map(|()| self.store.mount)
+        self.device.by_read_in_turn().await.map(|()| self.store.mount)
     }
 }
 
