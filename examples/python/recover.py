@@ -293,7 +293,7 @@ class Grid:
             if any(identity["format"] not in range(5, 13) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
-            numbered = {b"\x07": ("byte", "Map7", "MapDelta7"), b"\x08": ("byte", "Map", "MapDelta")}
+            numbered = {b"\x07": ("byte", "Map7", "MapDelta7"), b"\x0c": ("byte", "Map", "MapDelta")}
             disk.decode("map", *numbered.get(bytes(next(frames(disk.read("map")), b"")), ("Map6", "MapDelta6")))
             disk.decode("generation", "Generation")
             for path in disk.paths:

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbandonCost, AuditEvent, AuditEventId, DomainChange, DomainSettings, Error, Expectation, Health, Issued, JobReport,
-    Key, LastNight, NewToken, Placement, Planned, Result, Serial, Status, Token, UsageList,
+    Key, LastNight, Level, NewToken, Placement, Planned, Result, Serial, Status, Token, UsageList,
 };
 
 /// The calls that an operator makes.
@@ -174,6 +174,19 @@ pub enum AdminCommand {
     },
     /// Ask where the supernodes' leaders are, so that a write can go to its own. It needs the append role.
     ListLeaders,
+    /// Tell the grid's level, and what each of its daemons runs.
+    ReadUpgrade,
+    /// Finish an upgrade, for good. It is refused unless every daemon speaks the level.
+    RaiseLevel {
+        level: Level,
+    },
+    /// An S3 endpoint says that it is running, and learns the grid's level.
+    AnnounceEndpoint {
+        name: String,
+        program: crate::Program,
+    },
+    /// The feature of [`Level::TRIAL`]. It only counts how often it was given.
+    Trial,
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -211,9 +224,20 @@ pub enum Setting {
     },
     FreeOrphans,
     DismissLostJobs,
+    Level {
+        level: Level,
+    },
 }
 
 impl AdminCommand {
+    /// The first level that has the command. Maps and logs store commands, as audit events.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Trial => Level::TRIAL,
+            _ => Level::FIRST,
+        }
+    }
+
     /// What the command changes, if it needs a ticket.
     pub fn setting(&self) -> Option<Setting> {
         match self.clone() {
@@ -225,6 +249,7 @@ impl AdminCommand {
             Self::Abandon { prefix, term } => Some(Setting::Abandon { prefix, term }),
             Self::FreeOrphans => Some(Setting::FreeOrphans),
             Self::DismissLostJobs => Some(Setting::DismissLostJobs),
+            Self::RaiseLevel { level } => Some(Setting::Level { level }),
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -242,6 +267,7 @@ impl AdminCommand {
             Setting::Abandon { prefix, term } => Self::Abandon { prefix, term },
             Setting::FreeOrphans => Self::FreeOrphans,
             Setting::DismissLostJobs => Self::DismissLostJobs,
+            Setting::Level { level } => Self::RaiseLevel { level },
         }
     }
 }
@@ -288,6 +314,9 @@ pub enum AdminReply {
     HasSealed(Option<crate::Sealer>),
     /// The first home of each supernode, in order, and the gateway of the node that leads it. It is only advice.
     Leaders(Vec<(gridvault_block::Home, String)>),
+    Upgrade(crate::Upgrade),
+    /// The grid's level. An upgrade is done once every supernode has taken it.
+    Level(Level),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -323,7 +352,8 @@ impl AdminReply {
             | Self::AuditEvents(_) => true,
             Self::Domains(_) | Self::Usage(_) | Self::Ticket(_) | Self::WouldAbandon(_) => true,
             Self::Jobs(_) | Self::Steps(_) | Self::HasSealed(_) | Self::Expectations(_) | Self::Merged(_) => true,
-            Self::Leaders(_) => true,
+            Self::Leaders(_) | Self::Upgrade(_) => true,
+            Self::Level(level) => status.supernodes.iter().all(|supernode| supernode.level >= Some(*level)),
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -36,6 +36,11 @@ impl AuditEvent {
         self
     }
 
+    /// The first level that can store the event.
+    pub fn level(&self) -> crate::Level {
+        if let Act::Ordered(command) = &self.act { command.level() } else { crate::Level::FIRST }
+    }
+
     pub fn new(id: AuditEventId, by: &Grant, act: Act) -> Self {
         Self { id, by: by.name.clone(), serial: by.serial, act }
     }

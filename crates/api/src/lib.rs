@@ -19,6 +19,7 @@ mod error;
 pub mod expiry;
 mod facts;
 mod jobs;
+mod level;
 pub mod marks;
 pub mod plain;
 mod request;
@@ -48,6 +49,7 @@ pub use domain::{
 pub use error::{Error, Result};
 pub use facts::{Completeness, Doubt, Facts, GridTime, Kind, Origin, Seal, SignedTime, VersionId, WriteOrder};
 pub use jobs::{Backup, Expectation, Flag, Group, Job, JobReport, JobState, LastNight, Run};
+pub use level::{Daemon, DaemonKind, Level, Program, UnspokenLevel, Upgrade, check_all_speak};
 pub use request::{
     Action, Amendment, Condition, Deletion, Neighbours, RequestId, Retention, RootRequest, RootTicket, Until,
 };

@@ -4,7 +4,7 @@
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Crowding, DEFAULT_DOMAIN, Grant, rfc3339};
+use crate::{Crowding, DEFAULT_DOMAIN, Grant, Level, Program, rfc3339};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -77,6 +77,8 @@ pub struct Status {
     pub abandoned: Vec<crate::Abandoned>,
     /// Some backups may lack blocks that were in those. `lost_blocks` does not count them.
     pub lacks_abandoned_blocks: bool,
+    /// `None` from a release that has no levels.
+    pub level: Option<Level>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }
@@ -289,6 +291,8 @@ pub struct NodeStatus {
     /// What the node has yet to read, or to mend, for a scrub that an operator has asked for.
     #[serde(default)]
     pub unscrubbed_bytes: u64,
+    /// `None` while the node is down.
+    pub program: Option<Program>,
 }
 
 /// A folder whose disk is absent, has failed or hangs.
@@ -335,4 +339,6 @@ pub struct SupernodeStatus {
     pub splitting: bool,
     /// Slots that are being rebuilt or moved.
     pub moving_slots: u32,
+    /// The level that its log has taken. `None` until its term is open.
+    pub level: Option<Level>,
 }

@@ -125,7 +125,9 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         | AdminReply::HasSealed(_)
         | AdminReply::Leaders(_)
         | AdminReply::Expectations(_)
+        | AdminReply::Upgrade(_)
         | AdminReply::Merged(_) => Vec::new(),
+        AdminReply::Level(level) => vec![status.supernodes.iter().filter(|it| it.level >= Some(*level)).count() as u64],
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }

@@ -235,7 +235,7 @@ impl Active {
                 self.adopt(stored)
             }
             Ok(Some(stored)) if self.in_doubt.take_if(|map| *map == *stored.map).is_some() => self.adopt(stored),
-            Ok(_) | Err(StoreError::Format(_)) => return Err(RegistryChanged),
+            Ok(_) | Err(StoreError::Format(_) | StoreError::Level(_)) => return Err(RegistryChanged),
             Err(error) => self.warn_of_registry(error),
         }
         Ok(self.read_at.is_some())

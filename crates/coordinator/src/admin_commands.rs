@@ -114,7 +114,7 @@ impl PendingCommands {
             let mut changed = map.clone();
             let applied = match order_in(&submitted).map(|it| self.salvaging.carry_out(shared, &mut changed, watch, it))
             {
-                None => apply_command(&mut changed, watch, device_check, now_ms, &submitted.command),
+                None => apply_command(shared, &mut changed, watch, device_check, now_ms, &submitted.command),
                 Some(Some(Ok(abandoned @ AdminReply::Collected { .. }))) => Ok(abandoned),
                 // A refusal waits too, since the probes may not have noticed yet that the disks are gone.
                 Some(None | Some(Err(Error::Invalid(_)))) if at.elapsed() < ABANDON_WAITS_FOR => {
@@ -218,6 +218,7 @@ pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
 }
 
 fn apply_command(
+    shared: &Shared,
     map: &mut Map,
     watch: &Watch,
     device_check: Option<&DeviceCheck>,
@@ -225,7 +226,17 @@ fn apply_command(
     command: &AdminCommand,
 ) -> Result<AdminReply, Refusal> {
     tracing::debug!(?command, "received an admin command");
+    // The gateway has checked this too, but perhaps by the map of a registry that has since been lost.
+    shared.coordinator.config.program.check_feature(command.level(), map.level)?;
     Ok(match command {
+        AdminCommand::RaiseLevel { level } => {
+            shared.coordinator.raise_level(map, watch, *level)?;
+            AdminReply::Level(map.level)
+        }
+        AdminCommand::Trial => {
+            map.trials += 1;
+            AdminReply::Done
+        }
         AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
         AdminCommand::Erase { audit } => {
             let reply = Schedule::request_collection(map, *audit);
@@ -290,6 +301,7 @@ fn apply_command(
         AdminCommand::ReadTrail(_) | AdminCommand::BeginPlain { .. } | AdminCommand::ListLeaders => AdminReply::Done,
         AdminCommand::ReportJob(_) | AdminCommand::ListJobs | AdminCommand::DismissJob { .. } => AdminReply::Done,
         AdminCommand::Expect { .. } | AdminCommand::ListExpectations => AdminReply::Done,
+        AdminCommand::ReadUpgrade | AdminCommand::AnnounceEndpoint { .. } => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

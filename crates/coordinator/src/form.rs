@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use gridvault_api::Error;
+use gridvault_api::{Error, Program};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::Network;
 use gridvault_protocol::{
@@ -84,7 +84,10 @@ impl Coordinator {
         let host = &self.platform.host;
         let (grid, now_ms, settings) = (GridId(host.random()), host.wall_clock_ms(), self.config.settings.clone());
         let (key, salt) = (ReceiptKey(std::array::from_fn(|_| host.random() as u8)), self.config.salt);
+        let Program { oldest, newest, .. } = self.config.program;
+        let level = if founders.iter().all(|founder| founder.program.speaks(newest)) { newest } else { oldest };
         let map = host.compute(move || placement::form(grid, key, salt, settings, now_ms, &founders)).await;
+        let map = map.map(|map| Map { level, ..map });
         map.ok_or_else(|| Fault::NotNow(format!("fewer than {SLOTS} nodes have a disk of their own that works")))
     }
 }
@@ -99,6 +102,8 @@ fn belongs_to_a_grid(what: &str) -> Fault {
 fn fault(error: StoreError) -> Fault {
     match error {
         StoreError::Registry(_) => Fault::NotNow(error.to_string()),
-        StoreError::Format(_) | StoreError::TooLong(_) => Fault::Refused(Error::Invalid(error.to_string())),
+        StoreError::Format(_) | StoreError::TooLong(_) | StoreError::Level(_) => {
+            Fault::Refused(Error::Invalid(error.to_string()))
+        }
     }
 }

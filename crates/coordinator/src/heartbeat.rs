@@ -134,6 +134,7 @@ pub async fn call(
     if report.info.name != info.name || report.map.is_some_and(|(grid, _)| grid != map.grid) {
         return Err(Fault::NotNow(format!("a stranger answers at {}", info.peer_endpoint)));
     }
+    report.program.check_speaks(map.level)?;
     Ok(report)
 }
 

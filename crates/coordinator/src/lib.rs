@@ -37,6 +37,7 @@ mod schedule;
 mod shared;
 mod store;
 mod terms;
+mod upgrade;
 mod usage;
 mod watch;
 
@@ -52,7 +53,7 @@ use std::{
 
 use bytes::Bytes;
 pub use form::form;
-use gridvault_api::{AdminReply, DomainFigures, RegistryFault, Status, Ungoverned};
+use gridvault_api::{AdminReply, DomainFigures, Program, RegistryFault, Status, Ungoverned, UnspokenLevel};
 use gridvault_block::Salt;
 use gridvault_platform::{Message, Platform, Registry, RegistryError, Service};
 use gridvault_protocol::{
@@ -66,6 +67,7 @@ use gridvault_wire::{
     Fault, Incoming, Request,
     control::{ConfirmLoss, LastAcknowledged, ProbeNodes, ReadTrend, Register, SavedMap, Submit, WaitingForDisks},
     jobs::AskFigures,
+    levels::{AskDaemons, NoteEndpoint},
     names::FindKeys,
     roll_call::TakeRoll,
     usage::{AskUsage, AskVerdicts},
@@ -75,9 +77,10 @@ pub use rebuild::{RebuildError, rebuild};
 pub use schedule::SHORTEST_POSTPONEMENT;
 pub use store::{MAP_KEY, StoreError, decode_map, encode_map};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{SetOnce, mpsc, oneshot},
     time::{Instant, sleep},
 };
+pub use upgrade::{ANNOUNCE_EVERY, check_level};
 
 use crate::{
     active::{Active, Event},
@@ -95,6 +98,7 @@ const FAILURE_LASTS: Duration = store::TIMEOUT.saturating_add(Duration::from_sec
 pub struct CoordinatorConfig {
     /// Unique among the grid's coordinators.
     pub name: String,
+    pub program: Program,
     /// How many nodes [`form`] waits for, unless it is told. No grid is formed with fewer than 12.
     pub form_at: usize,
     /// The salt of the grid, if this coordinator forms one. Draw it at random.
@@ -122,6 +126,8 @@ pub struct Coordinator {
     formed: Mutex<Option<MapId>>,
     /// Why this coordinator cannot govern the grid although it has the lease.
     fault: Mutex<Option<RegistryFault>>,
+    endpoints: upgrade::Endpoints,
+    unspoken: SetOnce<UnspokenLevel>,
 }
 
 impl Coordinator {
@@ -129,9 +135,9 @@ impl Coordinator {
     pub fn start(config: CoordinatorConfig, platform: Platform, registry: Arc<dyn Registry>) -> Arc<Self> {
         let lease = Lease::new(registry.clone(), &config.name, platform.host.random());
         let coordinator = Arc::new(Self {
+            store: Store::new(registry, config.program.clone()),
             config,
             platform,
-            store: Store::new(registry),
             registrations: Registrations::default(),
             events: Mutex::new(mpsc::channel(1).0.downgrade()),
             active: Mutex::default(),
@@ -143,9 +149,17 @@ impl Coordinator {
             registry_failed: Mutex::default(),
             formed: Mutex::default(),
             fault: Mutex::default(),
+            endpoints: Default::default(),
+            unspoken: SetOnce::new(),
         });
         coordinator.platform.host.spawn(coordinator.clone().run(lease));
         coordinator
+    }
+
+    /// Returns once the registry has shown a level that this program does not speak. The coordinator has then left the
+    /// lease to others, and must end.
+    pub async fn until_left_behind(&self) -> UnspokenLevel {
+        *self.unspoken.wait().await
     }
 
     /// Whether the registry answers and takes writes, and holds a map that this coordinator could use.
@@ -203,18 +217,20 @@ impl Coordinator {
             tokio::select! {
                 biased;
                 () = lease.keep(&self.tenure, complain) => tracing::info!("this coordinator now stands by"),
-                () = self.govern() => {}
+                unspoken = self.govern() => return drop(self.unspoken.set(unspoken)),
             }
             self.note_fault(None);
         }
     }
 
-    async fn govern(self: &Arc<Self>) {
+    async fn govern(self: &Arc<Self>) -> UnspokenLevel {
         loop {
             if let Err(error) = self.govern_one_generation().await {
                 self.warn_of_registry(error.to_string());
-                if let StoreError::Format(_) = error {
-                    self.note_fault(Some(RegistryFault::Unreadable));
+                match error {
+                    StoreError::Format(_) => self.note_fault(Some(RegistryFault::Unreadable)),
+                    StoreError::Level(unspoken) => return unspoken,
+                    StoreError::Registry(_) | StoreError::TooLong(_) => {}
                 }
             }
             sleep(Duration::from_millis(100)).await;
@@ -258,8 +274,11 @@ impl Coordinator {
     }
 
     /// The node must hear of this, or it would seem to be ready while it is never let in.
-    fn refuse_a_twin(&self, report: &NodeReport) -> Result<(), Fault> {
+    fn refuse_for_good(&self, report: &NodeReport) -> Result<(), Fault> {
         let (Some(active), info) = (self.active.lock().upgrade(), &report.info) else { return Ok(()) };
+        if report.objection(&active.map()).is_none() {
+            report.program.check_speaks(active.map().level)?;
+        }
         let is_its_twin = |it: &NodeReport| it.info.name == info.name && it.info.peer_endpoint != info.peer_endpoint;
         if report.objection(&active.map()).is_some() || !active.watch.lock().reports.values().any(is_its_twin) {
             return Ok(());
@@ -324,7 +343,7 @@ impl Coordinator {
 #[async_trait::async_trait]
 impl Service for Coordinator {
     async fn handle(self: Arc<Self>, request: Bytes) -> Message {
-        let request = match Incoming::parse(request) {
+        let request = match Incoming::parse(request, &self.config.program) {
             Ok(request) => request,
             Err(fault) => return gridvault_wire::reject(fault),
         };
@@ -332,11 +351,20 @@ impl Service for Coordinator {
         match request.kind {
             Register::KIND => {
                 request
-                    .serve(async |Register(report)| self.refuse_a_twin(&report).map(|()| self.register(report)))
+                    .serve(async |Register(report)| self.refuse_for_good(&report).map(|()| self.register(report)))
                     .await
             }
             WaitingForDisks::KIND => {
                 request.serve(async |WaitingForDisks| Ok(self.registrations.without_disks())).await
+            }
+            AskDaemons::KIND => request.serve(async |AskDaemons| Ok(self.daemons())).await,
+            NoteEndpoint::KIND => {
+                request
+                    .serve(async |endpoint| {
+                        self.endpoints.note(endpoint);
+                        Ok(())
+                    })
+                    .await
             }
             Form::KIND => request.serve(|form| self.form(form)).await,
             Submit::KIND => request.serve(|command| self.submit(command)).await,

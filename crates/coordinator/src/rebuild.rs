@@ -16,6 +16,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use gridvault_api::{Program, UnspokenLevel};
 use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -65,9 +66,10 @@ pub async fn rebuild(
     registry: Arc<dyn Registry>,
     nodes: Vec<Endpoint>,
     force: bool,
+    program: Program,
 ) -> Result<Arc<Map>, RebuildError> {
-    let poll = Poll::take(&*platform.network, nodes).await?;
-    rebuild_into(&Store::new(registry), &platform, poll, force).await
+    let poll = Poll::take(&*platform.network, nodes, &program).await?;
+    rebuild_into(&Store::new(registry, program), &platform, poll, force).await
 }
 
 /// Rebuilds the registry automatically if the nodes refuse this coordinator for a harmless reason: they made promises
@@ -88,7 +90,7 @@ pub async fn rebuild_if_refused(shared: Arc<Shared>) {
 async fn rebuild_if_up_to_date(shared: &Shared) -> Result<(), RebuildError> {
     let (Coordinator { store, platform, .. }, own) = (&*shared.coordinator, shared.map());
     let nodes = own.nodes.values().map(|member| member.info.peer_endpoint.clone()).collect();
-    let poll = Poll::take(&*platform.network, nodes).await?;
+    let poll = Poll::take(&*platform.network, nodes, &store.program).await?;
     let was_missed =
         |tip: &Map| tip.generation() <= own.lineage.rebuilt && own.lineage.confirmed.generation() < own.lineage.rebuilt;
     let is_superseded =
@@ -129,6 +131,7 @@ async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -
     }
 
     let mut map = poll.merge(force).await?;
+    store.program.check_speaks(map.level).map_err(StoreError::from)?;
     map.begin_generation(generation, author, &poll.tips.iter().map(Arc::as_ref).collect::<Vec<_>>());
     map.lineage.rebuilt = generation;
     // The lost map may have known of a loss. Fresh surveys will tell.
@@ -159,7 +162,7 @@ struct Heard {
 
 impl<'a> Poll<'a> {
     /// Asks `given`, then the nodes that their maps name, and so on until those name no other.
-    async fn take(network: &'a dyn Network, given: Vec<Endpoint>) -> Result<Self, RebuildError> {
+    async fn take(network: &'a dyn Network, given: Vec<Endpoint>, program: &Program) -> Result<Self, RebuildError> {
         let mut poll = Self { network, nodes: BTreeMap::new(), tips: Vec::new() };
         let (mut to_ask, mut asked, mut grid) = (BTreeSet::from_iter(given), BTreeSet::new(), None);
         while !to_ask.is_empty() {
@@ -170,6 +173,10 @@ impl<'a> Poll<'a> {
                 let Some(((theirs, _), report)) = report.and_then(|it| Some((it.map?, it))) else { continue };
                 // The given nodes say which grid is meant. Later, a stranger may answer at a dead node's address.
                 if *grid.get_or_insert(theirs) == theirs {
+                    // R26: without the maps that it cannot read, a forced rebuild would take the level back.
+                    if let Some(level) = report.governance.level.filter(|level| !program.reads(*level)) {
+                        return Err(StoreError::from(UnspokenLevel(level)).into());
+                    }
                     let node = Heard { name: report.info.name, acceptor: report.governance.acceptor };
                     poll.nodes.insert(endpoint.clone(), node);
                 } else if asked.is_empty() {

@@ -3,6 +3,7 @@
 
 use std::{io::Read, sync::Arc, time::Duration};
 
+use gridvault_api::{Level, Program, UnspokenLevel};
 use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryError, Revision};
 use gridvault_protocol::{
     limits::MAX_MAP_BYTES,
@@ -16,8 +17,8 @@ pub const MAP_KEY: &str = "map";
 const ACKNOWLEDGED_KEY: &str = "acknowledged";
 const ACKNOWLEDGED_FORMAT: u8 = 1;
 const JOBS_FORMAT: u8 = 1;
-/// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
-const LEVEL: i32 = 3;
+/// A map names the same disks again and again, and lower levels cannot match thousands of them.
+const ZSTD_LEVEL: i32 = 3;
 // A whole map goes to a node in one message, which must also fit the message's other fields.
 const _: () = assert!(MAX_MAP_BYTES <= MAX_MESSAGE_BYTES / 4 * 3);
 /// Longer than the 7 s that etcd allows itself for a request.
@@ -25,6 +26,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Store {
     registry: Arc<dyn Registry>,
+    pub program: Program,
 }
 
 #[derive(Clone)]
@@ -43,11 +45,13 @@ pub enum StoreError {
     Format(String),
     #[error("a map of {0} bytes is not stored, since none of over {MAX_MAP_BYTES} can be read back")]
     TooLong(usize),
+    #[error(transparent)]
+    Level(#[from] UnspokenLevel),
 }
 
 impl Store {
-    pub fn new(registry: Arc<dyn Registry>) -> Self {
-        Self { registry }
+    pub fn new(registry: Arc<dyn Registry>, program: Program) -> Self {
+        Self { registry, program }
     }
 
     /// `known` saves decoding a map that has not changed.
@@ -57,16 +61,23 @@ impl Store {
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
         }
-        Ok(Some(Stored {
-            revision,
-            map: decode_map(&bytes)?,
-            is_in_an_earlier_format: bytes.first() < Some(&Map::FORMAT),
-        }))
+        let level = self.check_level(&bytes)?;
+        Ok(Some(Stored { revision, map: decode_map(&bytes)?, is_in_an_earlier_format: level.is_none() }))
+    }
+
+    /// Returns the level of a stored map, unless that is older than levels or is no map. One of a later level is not
+    /// damaged, and must not be rebuilt.
+    fn check_level(&self, stored: &[u8]) -> Result<Option<Level>, UnspokenLevel> {
+        let is_compressed = |rest: &[u8]| rest.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        let level = stored.split_first().filter(|(_, rest)| is_compressed(rest)).map(|(format, _)| Level(*format));
+        level.filter(|it| *it >= Level::FIRST).map(|it| self.program.check_speaks(it).map(|()| it)).transpose()
     }
 
     /// The current revision, for a compare-and-swap that replaces whatever the registry holds.
     pub async fn revision(&self) -> Result<Option<Revision>, StoreError> {
-        Ok(with_timeout(self.registry.get(MAP_KEY)).await?.map(|(revision, _)| revision))
+        let (revision, bytes) = with_timeout(self.registry.get(MAP_KEY)).await?.unzip();
+        self.check_level(&bytes.unwrap_or_default())?;
+        Ok(revision)
     }
 
     /// Compare-and-swap. `None` if the registry has another revision than `expected`. After an error the swap may still
@@ -125,15 +136,15 @@ pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
     if decompressed.len() > MAX_MAP_BYTES {
         return Err(StoreError::TooLong(decompressed.len()));
     }
-    let compressed = zstd::bulk::compress(&decompressed, LEVEL).map_err(format_error)?;
-    Ok([&[Map::FORMAT], &compressed[..]].concat())
+    let compressed = zstd::bulk::compress(&decompressed, ZSTD_LEVEL).map_err(format_error)?;
+    Ok([&[map.level.0], &compressed[..]].concat())
 }
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, compressed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
-    let is_earlier = (Map::OLDEST_FORMAT..Map::FORMAT).contains(format);
-    if !is_earlier {
-        OtherVersion::check("its format", *format, Map::FORMAT).map_err(format_error)?;
+    let is_earlier = Map::EARLIER_FORMATS.contains(format);
+    if !is_earlier && !Level(*format).is_known() {
+        OtherVersion::check("its format", *format, Level::NEWEST.0).map_err(format_error)?;
     }
     let mut decompressor = zstd::Decoder::with_buffer(compressed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
     let mut decompressed = Vec::new();

@@ -38,6 +38,11 @@ impl Node {
             // Heartbeats would begin these, and the next status needs their outcomes.
             self.begin_test_reads();
             let answers = self.coordinators.ask_all(&Register(self.report()), SILENT).await;
+            for answer in &answers {
+                if let Err(gridvault_wire::Fault::Level(unspoken)) = answer {
+                    _ = self.coordinators.unspoken.set(*unspoken);
+                }
+            }
             let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.coordinators.active().is_none());
             let before = self.coordinators.note_ungoverned(ungoverned);
             if let Some(ungoverned) = ungoverned.filter(|now| before.as_ref() != Some(now)) {

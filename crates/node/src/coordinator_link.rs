@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::{Error, Ungoverned};
+use gridvault_api::{Error, Ungoverned, UnspokenLevel};
 use gridvault_platform::{Endpoint, Network};
 use gridvault_protocol::{
     detector::{
@@ -15,7 +15,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, Request, control::ProbeNodes};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::SetOnce, time::Instant};
 
 /// How often a node shows that it can call the active coordinator.
 const CALL_BACK_EVERY: Duration = Duration::from_secs(10);
@@ -31,6 +31,8 @@ pub struct CoordinatorLink {
     pub ungoverned: Mutex<Option<Ungoverned>>,
     /// Whether the last registration was refused, since another node has this one's name.
     pub is_refused: Mutex<bool>,
+    /// Set once a registration has been refused for the grid's level.
+    pub unspoken: SetOnce<UnspokenLevel>,
 }
 
 /// What the active coordinator said when it probed this node.
@@ -44,8 +46,12 @@ struct Heartbeat {
 
 impl CoordinatorLink {
     pub fn new(network: Arc<dyn Network>, endpoints: Vec<Endpoint>) -> Self {
-        let (last_heartbeat, calling, ungoverned, is_refused) = Default::default();
-        Self { network, endpoints, last_heartbeat, calling, ungoverned, is_refused }
+        let (last_heartbeat, calling, ungoverned, is_refused, unspoken) = Default::default();
+        Self { network, endpoints, last_heartbeat, calling, ungoverned, is_refused, unspoken }
+    }
+
+    pub fn endpoints(&self) -> &[Endpoint] {
+        &self.endpoints
     }
 
     pub fn note_heartbeat(&self, coordinator: String, latency: Latency, bulletin: Bulletin, roll: Option<Arc<Roll>>) {

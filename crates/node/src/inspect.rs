@@ -6,10 +6,12 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use gridvault_api::Level;
 use gridvault_block::Address;
 use gridvault_platform::{Files, Space};
 use gridvault_protocol::{
     checkpoint::Children,
+    frame,
     limits::Limits,
     manifest::{ContainerId, Location, Record},
     map::{DiskId, Map, Position, Term},
@@ -86,6 +88,11 @@ impl Inspector {
 
     pub fn id(&self) -> Option<DiskId> {
         read_identity(&self.volume).ok()?
+    }
+
+    /// The level that the disk bears, or the format from before levels that it has.
+    pub fn level(&self) -> Option<Level> {
+        frame::decode_either::<u32>(&self.volume.read_all(FileName::Identity).ok()?).ok()?.try_into().ok().map(Level)
     }
 
     pub fn has_log(&self, chain: Prefix) -> bool {

@@ -50,7 +50,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{Gate, Grant, TokenKey, Ungoverned, Usage};
+use gridvault_api::{Gate, Grant, Program, TokenKey, Ungoverned, Usage};
 use gridvault_platform::{Drive, Endpoint, Host, Platform};
 use gridvault_protocol::{
     clock::GuardedClock,
@@ -89,6 +89,7 @@ const TREND_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub info: NodeInfo,
+    pub program: Program,
     pub coordinators: Vec<Endpoint>,
     /// How much of each disk may be used, if not all of it.
     ///
@@ -160,7 +161,7 @@ impl Node {
     }
 
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
-        let map = Arc::new(LocalMap::new(config.secret.clone()));
+        let map = Arc::new(LocalMap::new(config.program.clone(), config.secret.clone()));
         let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
         let rpc = Arc::new(Rpc::new(Platform { host: host.clone(), network }, map.clone(), coordinators.clone()));
         Self {
@@ -211,6 +212,12 @@ impl Node {
     /// Whether the grid keeps this node out, since another has its name.
     pub fn is_a_twin(&self) -> bool {
         *self.coordinators.is_refused.lock() && self.coordinators.active().is_none()
+    }
+
+    /// Returns once a coordinator has said that the grid is at a level which this program does not speak. The node must
+    /// then end. Its disks had not heard of that level, or it would not have started.
+    pub async fn until_left_behind(&self) -> gridvault_api::UnspokenLevel {
+        *self.coordinators.unspoken.wait().await
     }
 
     /// Whether this node's coordinators govern another grid than its disks belong to.
@@ -273,9 +280,11 @@ impl Node {
         let saved = peers.iter().filter_map(|peer| peer.saved_map.id()).max().unwrap_or_default();
         NodeReport {
             info: self.config.info.clone(),
+            program: self.config.program.clone(),
             map: self.map.grid().map(|grid| (grid, acceptor.map.version)),
             governance: Governance {
                 acceptor,
+                level: self.map().map(|map| map.level),
                 saved,
                 ungoverned: self.coordinators.ungoverned.lock().clone(),
                 cannot_call: self.coordinators.cannot_call(),

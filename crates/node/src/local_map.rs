@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::TokenKey;
+use gridvault_api::{Program, TokenKey};
 use gridvault_block::ReceiptKey;
 use gridvault_protocol::{
     delta::MapDelta,
@@ -31,6 +31,8 @@ const NEWS_ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct LocalMap {
+    /// What this node runs. It takes no map of a level that this does not speak (R26).
+    pub program: Program,
     /// That of the node's first disk to have one, or else of its first map. A disk whose map has rotted has one too.
     grid: OnceLock<GridId>,
     /// `None` until the node has joined a grid.
@@ -43,8 +45,8 @@ pub struct LocalMap {
 }
 
 impl LocalMap {
-    pub fn new(secret: Option<TokenKey>) -> Self {
-        Self { secret, ..Self::default() }
+    pub fn new(program: Program, secret: Option<TokenKey>) -> Self {
+        Self { program, secret, ..Self::default() }
     }
 
     /// The key that signs receipts. The map alone must not give it away: every drive has the map, and drives get retired.
@@ -100,7 +102,10 @@ impl LocalMap {
     /// R8: a map is accepted only if it is of this node's grid, descends from the current map, and breaks no promise.
     pub fn offer(&self, offered: Arc<Map>) {
         let promised = self.promised.lock();
-        if self.acceptor_with(*promised).takes(&offered) && self.bind(offered.grid) {
+        if self.program.speaks(offered.level)
+            && self.acceptor_with(*promised).takes(&offered)
+            && self.bind(offered.grid)
+        {
             self.map.send_replace(Some(offered));
         }
     }

@@ -23,6 +23,7 @@ use gridvault_wire::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, LookUpAndList, Query,
         Release, Rely, Renew, Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
     },
+    levels::{AwaitLevel, TrialWriteRoot},
     names::ReadNames,
     peer::{
         Append, AskBases, AtPeer, Attest, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, ConfirmAll,
@@ -54,7 +55,7 @@ const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 #[async_trait]
 impl Service for Node {
     async fn handle(self: Arc<Self>, request: Bytes) -> Message {
-        let incoming = match Incoming::parse(request) {
+        let incoming = match Incoming::parse(request, &self.config.program) {
             Ok(incoming) => incoming,
             Err(fault) => return reject(fault),
         };
@@ -86,6 +87,7 @@ impl Service for Node {
 
             Fence => |request| self.peer(request.holder)?.terms.fence(request).await,
             Adopt => |request| self.peer(request.holder)?.terms.adopt(request).await,
+            AwaitLevel => |request| self.peer(request.holder)?.saved_map.wait_for_level(request.level).await,
             Join => |request| self.peer(request.0.holder)?.terms.clone().join(request).await,
             Append => |request| self.peer(request.shard.holder)?.terms.append(request).await,
             IsAppending => |request| self.peer(request.0.holder)?.terms.is_appending(request),
@@ -124,6 +126,7 @@ impl Service for Node {
             Vouch => |request| self.leaders.get(request.leader)?.vouch(request).await,
             Locate => |request| self.leaders.get(request.leader)?.locate(request).await,
             WriteRoot => |request| self.write_root(request).await,
+            TrialWriteRoot => |request| self.write_root(request.into()).await,
             Rely => |request| self.leaders.get(request.leader)?.rely(request).await,
             TakeTicket => |request| self.leaders.get(request.leader)?.take_ticket(request),
             VoidTickets => |request| self.leaders.get(request.leader)?.void_tickets(request).await,

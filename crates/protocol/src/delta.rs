@@ -1,5 +1,6 @@
 //! Incremental map updates. The map of a large grid takes megabytes, while a change touches only a few supernodes.
 
+use gridvault_api::Level;
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -15,7 +16,7 @@ pub struct MapDelta {
     /// The only map that the delta applies to.
     pub(crate) base: MapId,
     /// The newer map, without the nodes, supernodes and domains that have not changed.
-    #[serde(with = "Map")]
+    #[serde(with = "crate::stored::levelled")]
     pub(crate) changed: Map,
 }
 
@@ -65,11 +66,17 @@ impl Map {
         covers_once(&self.supernodes).then_some(self)
     }
 
-    /// The beginning of a node's saved map: a frame with the format's number, and one with the whole map.
+    /// The beginning of a node's saved map: a frame with its level, and one with the whole map.
     pub fn to_saved(&self) -> Vec<u8> {
-        let mut file = frame::encode(&Self::FORMAT);
+        let mut file = frame::encode(&self.level);
         frame::append(&mut file, self);
         file
+    }
+
+    /// The level of a saved map, which this code need not know. `None` if the file is corrupt, or older than levels.
+    pub fn level_of_saved(mut file: &[u8]) -> Option<Level> {
+        let &[format] = frame::take_body(&mut file).ok()? else { return None };
+        Some(Level(format)).filter(|level| *level >= Level::FIRST)
     }
 
     /// Reads what [`Self::to_saved`] gave, and a frame for each delta since. Formats before 7 have no number in front.
@@ -79,7 +86,7 @@ impl Map {
     pub fn from_saved(file: &[u8]) -> Result<Self, Corrupt> {
         let mut rest = file;
         match frame::take_body(&mut rest)? {
-            [Self::FORMAT] => read_frames::<Self, MapDelta>(rest),
+            &[level] if Level(level).is_known() => read_frames::<Self, MapDelta>(rest),
             [7] => read_frames::<Map7, EarlierDelta<Map7>>(rest),
             [_] => Err(Corrupt),
             _ => read_frames::<Map6, EarlierDelta<Map6>>(file),

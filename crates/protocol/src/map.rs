@@ -5,14 +5,23 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use gridvault_api::{DomainChange, Grant, Placement, Serial};
+use gridvault_api::{DomainChange, Grant, Level, Placement, Serial};
 use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    SLOTS, abandonment::Abandonments, access::Access, clock::RecordedTime, domains::Domains, health::FailedReads,
-    invariant, lineage::Lineage, placement::Sideline, prefix::Prefix, stored::map::StoredSlot,
+    SLOTS,
+    abandonment::Abandonments,
+    access::Access,
+    clock::RecordedTime,
+    domains::Domains,
+    health::FailedReads,
+    invariant,
+    lineage::Lineage,
+    placement::Sideline,
+    prefix::Prefix,
+    stored::{levelled, map::StoredSlot},
 };
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
@@ -101,6 +110,12 @@ impl Position {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
+    /// What the grid's daemons write, and so must speak. It only rises. See [`levelled`] for how it is stored.
+    #[serde(skip)]
+    pub level: Level,
+    /// Only [`Level::TRIAL`] has this: how often its command was given.
+    #[serde(skip)]
+    pub trials: u64,
     pub grid: GridId,
     /// Rises with every change.
     pub version: u64,
@@ -159,13 +174,13 @@ impl Cut {
 
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, to)
+        levelled::serialize(self, to)
     }
 }
 
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let map = Some(Self::deserialize(from)?).filter(|map| covers_once(&map.supernodes));
+        let map = Some(levelled::deserialize(from)?).filter(|map| covers_once(&map.supernodes));
         map.ok_or_else(|| de::Error::custom("the supernodes do not cover every address once"))
     }
 }
@@ -324,6 +339,7 @@ impl Map {
             let keeps_rising = self.overlapping(prefix).all(|next| next.term >= term);
             invariant!("R5", keeps_rising, "the next map takes {prefix:?} back from term {term}");
         }
+        invariant!("R26", self.level >= before.level, "the next map takes the level back from {}", before.level);
         let (from, to) = (before.collection.epoch, self.collection.epoch);
         invariant!("R17", to >= from, "the next map takes the epoch back from {from} to {to}");
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{FailedFolder, Parity, RegistryFault, Ungoverned, Usage};
+use gridvault_api::{FailedFolder, Level, Parity, Program, RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub info: NodeInfo,
+    pub program: Program,
     /// The node's grid, if it has one, and the version of its newest map. That is 0 if its disks have lost their maps.
     pub map: Option<(GridId, u64)>,
     pub governance: Governance,
@@ -55,6 +56,8 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Governance {
     pub acceptor: Acceptor,
+    /// The level of the node's map, which a program may need to know though it could not decode that map.
+    pub level: Option<Level>,
     /// The newest map that one of its disks has saved. Even after a restart, the node follows no rival of its author.
     pub saved: MapId,
     /// Set if a coordinator has just answered the node's registration by saying that it cannot govern the node.
@@ -76,11 +79,13 @@ impl NodeReport {
         self.map.is_some_and(|(_, version)| version > 0)
     }
 
-    /// Whether this report really comes from `node`. Another process may have taken over a dead node's address.
+    /// Whether this report really comes from `node`. Another process may have taken over a dead node's address, and
+    /// so may a program that the grid's level has left behind.
     pub fn is_from(&self, node: NodeId, map: &Map) -> bool {
         let member = map.nodes.get(&node).filter(|member| member.membership != Membership::Forgotten);
         member.is_some_and(|member| member.info.name == self.info.name)
             && self.map.is_none_or(|(grid, _)| grid == map.grid)
+            && self.program.speaks(map.level)
     }
 
     /// Why the node would reject `map` and every map that follows from it, if it would (R8).
@@ -180,6 +185,8 @@ pub struct ChainReport {
     pub retained: Epoch,
     /// See [`crate::state::Trails::are_behind`].
     pub owes_steps: bool,
+    /// The level that the log has taken. `None` until the term is open.
+    pub level: Option<Level>,
     /// Slots that have kept a batch, or the term's opening, waiting for over a second with no sign of progress; each
     /// with that time.
     pub awaited: Vec<(u8, Duration)>,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, AdminReply, AuditEvent, Ungoverned};
+use gridvault_api::{AdminCommand, AdminReply, AuditEvent, Level, Ungoverned};
 use gridvault_protocol::{
     delta::MapDelta,
     detector::Latency,
@@ -180,4 +180,6 @@ pub struct Adopt {
     pub end: Position,
     /// Each source comes with its network address, since the receiver's map may be too old to have it.
     pub sources: Vec<(Holder, String)>,
+    /// The grid's, which the disk must bear before it copies anything (R26).
+    pub level: Level,
 }

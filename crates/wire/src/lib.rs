@@ -1,6 +1,9 @@
 //! The internal RPC protocol: the messages between the nodes and coordinators of a grid, and their encoding.
 //!
-//! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
+//! A request is a level, a kind and a body. Each kind of request names its lane and its type of reply.
+//!
+//! A kind never changes once it is released, and nor does its reply. A changed message is a new kind, which is sent only
+//! once the map has the level that added it. A receiver takes both, since it may get that map later or sooner (R26).
 
 // A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -10,6 +13,7 @@ pub mod control;
 mod encoding;
 pub mod jobs;
 pub mod leader;
+pub mod levels;
 pub mod names;
 pub mod peer;
 pub mod roll_call;
@@ -18,4 +22,4 @@ mod rpc;
 pub mod trails;
 pub mod usage;
 
-pub use rpc::{Fault, Incoming, Request, VERSION, ask, ask_encoded, decode_reply, encode_request, reject};
+pub use rpc::{Fault, Incoming, Request, ask, ask_encoded, decode_reply, encode_request, reject};

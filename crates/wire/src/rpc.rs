@@ -1,19 +1,19 @@
-//! Sending and serving requests: their version check, timeout and errors.
+//! Sending and serving requests: the check of their level, timeout and errors.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridvault_api::{Level, Program, UnspokenLevel};
 use gridvault_platform::{Lane, Message, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::encoding::{decode, encode};
 
-/// The version of the peer protocol. Raise it with every change to a message that an older process would misread.
-pub const VERSION: u8 = 12;
-
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     const KIND: u8;
     const LANE: Lane;
+    /// The level that has added this kind.
+    const LEVEL: Level = Level::FIRST;
     type Reply: Serialize + DeserializeOwned + Send;
 
     /// The lane that this very request takes.
@@ -22,12 +22,13 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     }
 }
 
-/// Implements [`Request`] for each line of the form `kind: Request => Reply, on Lane;`.
+/// Implements [`Request`] for each line of the form `kind: Request => Reply, on Lane;`, which may end in `, since LEVEL;`.
 macro_rules! requests {
-    ($($kind:literal: $request:ty => $reply:ty, on $lane:ident;)*) => {$(
+    ($($kind:literal: $request:ty => $reply:ty, on $lane:ident $(, since $level:expr)?;)*) => {$(
         impl $crate::Request for $request {
             const KIND: u8 = $kind;
             const LANE: gridvault_platform::Lane = gridvault_platform::Lane::$lane;
+            $(const LEVEL: gridvault_api::Level = $level;)?
             type Reply = $reply;
         }
     )*};
@@ -65,6 +66,9 @@ pub enum Fault {
         /// Whether the disk has just finished some other read.
         has_moved: bool,
     },
+    /// The sender's program can take no part in the grid.
+    #[error(transparent)]
+    Level(#[from] UnspokenLevel),
 }
 
 impl From<Fault> for gridvault_api::Error {
@@ -102,7 +106,7 @@ pub async fn ask_encoded<R: Request>(
 }
 
 pub fn encode_request<R: Request>(request: &R) -> Result<Message, Fault> {
-    encode(&(VERSION, R::KIND, request))
+    encode(&(R::LEVEL, R::KIND, request))
 }
 
 pub fn decode_reply<R: Request>(reply: &Bytes) -> Result<R::Reply, Fault> {
@@ -116,11 +120,12 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn parse(request: Bytes) -> Result<Self, Fault> {
+    pub fn parse(request: Bytes, receiver: &Program) -> Result<Self, Fault> {
         match *request {
-            [VERSION, kind, ..] => Ok(Self { kind, body: request.slice(2..) }),
+            [level, kind, ..] if receiver.reads(Level(level)) => Ok(Self { kind, body: request.slice(2..) }),
             [other, _, ..] => Err(Fault::Malformed(format!(
-                "it is in version {other} of the peer protocol, and its receiver knows only version {VERSION}; upgrade the older of the two"
+                "it is in version {other} of the peer protocol, and its receiver knows only version {}; upgrade the older of the two",
+                receiver.newest
             ))),
             _ => Err(Fault::Malformed("it is cut short".into())),
         }
@@ -166,7 +171,7 @@ mod tests {
         let holder = Holder { node: NodeId(0), disk: DiskId(0) };
         let request =
             encode_request(&ReadRun { holder, prefix: Prefix::ALL, run: 0, offset: 0, length: 0, urgency: None });
-        let incoming = Incoming::parse(request.unwrap().joined()).unwrap();
+        let incoming = Incoming::parse(request.unwrap().joined(), &Program::default()).unwrap();
         let serve = std::pin::pin!(incoming.serve(async |_: ReadRun| Ok(vec![0; MAX_MESSAGE_BYTES].into())));
         let Poll::Ready(reply) = serve.poll(&mut Context::from_waker(Waker::noop())) else { panic!("nothing waits") };
         assert!(matches!(decode_reply::<ReadRun>(&reply.joined()), Err(Fault::Malformed(_))));

@@ -154,6 +154,7 @@ impl Machine {
         let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host: host_name, rack: String::new() };
         let config = NodeConfig {
             info,
+program: Default::default(),
             coordinators: vec![COORDINATOR.into()],
             disk_capacity_bytes: None,
             limits: Default::default(),
@@ -187,7 +188,7 @@ impl Machine {
 pub type Image = Vec<(String, Vec<u8>)>;
 
 pub fn start_coordinator(process: &Arc<Process>, registry: &Arc<SimRegistry>, settings: Settings, tap: Tap) {
-    let config = CoordinatorConfig { name: COORDINATOR.into(), form_at: 12, salt: Default::default(), settings };
+    let config = CoordinatorConfig { name: COORDINATOR.into(), program: Default::default(), form_at: 12, salt: Default::default(), settings };
     process.world.wires.listen(process, Coordinator::start(config, tapped(process, tap), registry.connect(process)));
 }
 
@@ -280,7 +281,7 @@ impl Grid {
         let first = gridvault_protocol::map::NodeId(0);
         _ = ask(&*network, COORDINATOR, &ProbeNodes(vec![first]), Duration::from_secs(1)).await;
         let registry = SimRegistry::new(&world, |_, _| {}).connect(&operator);
-        _ = rebuild(tapped(&operator, self.tap.clone()), registry, vec![node_name(0)], false).await;
+        _ = rebuild(tapped(&operator, self.tap.clone()), registry, vec![node_name(0)], false, Default::default()).await;
         pause(self);
     }
 }

@@ -23,6 +23,7 @@ use crate::{
     caches::Caches,
     inspector,
     oracle::Oracle,
+    releases::Releases,
     starts::Starts,
     transcript::Transcript,
     world::{Hardware, Process, ProcessFault, Registers, SimDisk, SimRegistry, Snapshot, World},
@@ -98,6 +99,7 @@ pub struct Grid {
     pub registry: Arc<SimRegistry>,
     pub transcript: Transcript,
     pub(crate) caches: Caches,
+    pub(crate) releases: Mutex<Releases>,
     salt: Salt,
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
@@ -141,6 +143,7 @@ impl Grid {
                 registry,
                 transcript,
                 caches: Caches::default(),
+                releases: Mutex::default(),
                 salt,
                 machines,
                 known,
@@ -352,6 +355,7 @@ impl Grid {
             let mut known = self.known.lock();
             known.epoch = known.epoch.max(map.collection.epoch);
             drop(known);
+            self.releases.lock().note_map(&map);
             self.transcript.note_abandonments(map.abandonments.all());
             self.starts.lock().note_map(&map).unwrap_or_else(|reason| self.world.fail(reason));
             let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
@@ -360,9 +364,11 @@ impl Grid {
     }
 
     fn overhear(&self, request: &Bytes, reply: &Bytes) {
+        self.check_level_of_request(request).unwrap_or_else(|reason| self.world.fail(reason));
         if let Some(append) = request_of::<Append>(request)
             && decode_reply::<Append>(reply).is_ok()
         {
+            self.check_level_of_batch(&append).unwrap_or_else(|reason| self.world.fail(reason));
             self.starts.lock().note_batch(&append).unwrap_or_else(|reason| self.world.fail(reason));
         }
         if let Some(asked) = request_of::<AskRelease>(request).filter(|_| self.known.lock().watches_releases)
@@ -405,11 +411,16 @@ impl Grid {
 
     async fn run_coordinator(self: Arc<Self>, process: Arc<Process>, registry: Arc<SimRegistry>) {
         let Shape { nodes, settings, .. } = self.shape.clone();
-        let config = CoordinatorConfig { name: process.name.clone(), form_at: nodes, salt: self.salt, settings };
+        let program = self.releases.lock().program_of(&process.name);
+        let config =
+            CoordinatorConfig { name: process.name.clone(), program, form_at: nodes, salt: self.salt, settings };
         let coordinator = Coordinator::start(config, process.platform(), registry.connect(&process));
         if self.coordinators().contains(&process.name) {
-            self.world.wires.listen(&process, coordinator);
+            self.world.wires.listen(&process, coordinator.clone());
         }
+        coordinator.until_left_behind().await;
+        self.note_refusal(&process.name);
+        process.strike(ProcessFault::Kill);
     }
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, disks: Vec<Arc<SimDisk>>) {
@@ -423,6 +434,7 @@ impl Grid {
         };
         let config = NodeConfig {
             info,
+            program: self.releases.lock().program_of(name),
             coordinators: self.coordinators(),
             disk_capacity_bytes: self.shape.capacity_bytes,
             limits: self.shape.limits,
@@ -440,10 +452,16 @@ impl Grid {
             Ok(node) => {
                 self.spill_memories.lock().push((name.clone(), node.spill_memory()));
                 self.machines.lock().entry(name.clone()).and_modify(|machine| machine.node = Some(node.clone()));
-                self.world.wires.listen(&process, node);
+                self.world.wires.listen(&process, node.clone());
+                node.until_left_behind().await;
+                self.note_refusal(name);
+                process.strike(ProcessFault::Kill);
             }
             Err(error) => {
                 tracing::warn!("cannot start: {error}");
+                if error.kind() == std::io::ErrorKind::Unsupported && error.to_string().contains("version 255") {
+                    self.note_refusal(name);
+                }
                 process.strike(ProcessFault::Kill);
             }
         }

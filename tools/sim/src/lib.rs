@@ -32,6 +32,7 @@ mod outage;
 mod parity;
 mod plan;
 mod read_errors;
+mod releases;
 mod resuming;
 mod rig;
 mod rights;

@@ -84,6 +84,8 @@ pub enum Theme {
     Parity,
     /// Starved machines, slow disks and a slow registry.
     Stragglers,
+    /// In no ordinary plan. If asked for, a seed's ordinary run has two releases, and may finish the upgrade at any moment.
+    Upgrades,
 }
 
 impl Theme {
@@ -153,7 +155,7 @@ impl Plan {
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
-                Theme::FullDisks | Theme::Handovers | Theme::BadPages => {}
+                Theme::FullDisks | Theme::Handovers | Theme::BadPages | Theme::Upgrades => {}
                 Theme::Greed | Theme::ReadErrors | Theme::HungRounds => {}
                 Theme::Shortages | Theme::Thief | Theme::Parity | Theme::Stragglers => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
@@ -223,6 +225,17 @@ impl Plan {
             disaster: false,
             ..plan
         }
+    }
+
+    pub fn of_upgrades(seed: u64) -> Self {
+        let (mut plan, dice) = (Self::of(seed), Dice::new(seed ^ 0x1e_7e15));
+        // The second grid has only one release.
+        plan.themes.retain(|theme| *theme != Theme::FullDisks);
+        plan.themes.push(Theme::Upgrades);
+        let share = plan.faults.len().div_ceil(3).max(1);
+        plan.faults.extend(vec![Fault::Roll; share]);
+        plan.faults.extend(vec![Fault::FinishUpgrade; if dice.chance(0.7) { share } else { 0 }]);
+        plan
     }
 
     fn add_strain(&mut self, dice: &Dice) {

@@ -32,7 +32,7 @@ use crate::{
     inspector,
     leaderless::without_coordinators,
     losses,
-    nemesis::{Fault, Nemesis},
+    nemesis::{Fault, Nemesis, end_upgrade},
     nights,
     old_data::back_up_old_data_in_an_outage,
     outage::outage,
@@ -72,6 +72,7 @@ pub fn run_theme(seed: u64, theme: Option<Theme>, log: LevelFilter) -> Option<Ou
         Some(Theme::FullDisks) => Some(run_full_disks(seed, log)),
         Some(Theme::BadPages) => Some(run_script(seed, bad_pages::shape(seed), log, bad_pages::live_with_bad_pages)),
         Some(Theme::Handovers) => Some(run(seed, Plan::of_handovers(seed), log)),
+        Some(Theme::Upgrades) => Some(run(seed, Plan::of_upgrades(seed), log)),
         theme => theme.is_none_or(|theme| Plan::of(seed).has(theme)).then(|| run_seed(seed, log)),
     }
 }
@@ -126,7 +127,11 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
         random_run(grid, &plan.of_shortages(&grid.world.dice)).await?;
         restore_from_full_file_systems(grid).await?;
     }
+    grid.releases.lock().mends_refusals = true;
     random_run(grid, plan).await?;
+    if plan.has(Theme::Upgrades) {
+        end_upgrade(&User::new(grid, "checker", TIMEOUT)).await?;
+    }
     if plan.has(Theme::Nights) {
         resuming::free_all(&User::new(grid, "checker", TIMEOUT)).await?;
     }

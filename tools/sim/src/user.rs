@@ -297,6 +297,7 @@ fn must_wait(grid: &Grid, command: &AdminCommand, asked: Duration, why: &api::Er
 fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
     match admin_reply {
         AdminReply::Collected { epoch } => map.collection.requested >= *epoch,
+        AdminReply::Level(level) => map.level >= *level,
         AdminReply::Scrubbed { pass } => map.scrub.pass >= *pass,
         AdminReply::Drained { node } => {
             map.nodes.values().any(|member| member.info.name == *node && member.membership != Membership::Active)
@@ -315,6 +316,7 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Steps(_)
         | AdminReply::HasSealed(_)
         | AdminReply::Leaders(_)
+        | AdminReply::Upgrade(_)
         | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,
     }

@@ -15,6 +15,7 @@ mod homes;
 mod hostile;
 mod known_issues;
 mod large;
+mod levels;
 mod limits;
 mod locks;
 mod malformed;

@@ -87,6 +87,7 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
     let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host, rack };
     let config = NodeConfig {
         info,
+        program: Default::default(),
         coordinators: Vec::new(),
         disk_capacity_bytes: None,
         limits: Default::default(),

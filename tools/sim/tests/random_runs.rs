@@ -129,6 +129,16 @@ fn r20_all_comes_back_that_bad_pages_had_only_hidden() {
 }
 
 #[test]
+fn r26_the_promises_hold_while_two_releases_are_mixed_and_an_upgrade_is_finished() {
+    let mut reached = Marks::new();
+    run_seeds(0..40, Some(Theme::Upgrades), 4, |outcome| {
+        assert_eq!(outcome.result, Ok(()), "replay with `gridvault-sim --theme upgrades --seed {}`", outcome.seed);
+        reached.extend(outcome.marks);
+    });
+    assert!(reached.contains_key("an upgrade that is finished among faults"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
         // Another thread has other hash keys, and has not run the seeds before.

@@ -68,8 +68,13 @@ pub fn measure(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) {
         registry_bytes: 0.into(),
     });
     world.nodes.values().for_each(|(id, report)| _ = world.follow_map(*id, report.lock().as_mut().expect("it lives")));
-    let config =
-        CoordinatorConfig { name: "c".into(), form_at: 0, salt: Default::default(), settings: map.settings.clone() };
+    let config = CoordinatorConfig {
+        name: "c".into(),
+        program: Default::default(),
+        form_at: 0,
+        salt: Default::default(),
+        settings: map.settings.clone(),
+    };
     coordinator_threads.block_on(async {
         let platform = Platform { host: world.clone(), network: Arc::new(Wires(world.clone())) };
         world.go_through_a_night(Coordinator::start(config, platform, world.clone())).await;
@@ -173,7 +178,7 @@ impl World {
     }
 
     async fn answer(&self, to: &str, request: Bytes) -> Option<Bytes> {
-        let ((node, stored), request) = (&self.nodes[to], Incoming::parse(request).ok()?);
+        let ((node, stored), request) = (&self.nodes[to], Incoming::parse(request, &Default::default()).ok()?);
         let mut report = stored.lock().take()?;
         let presence = |report: &NodeReport| Presence {
             disks: report.disks.iter().map(|disk| (disk.id, disk.mount)).collect(),

@@ -152,7 +152,7 @@ impl Attempt<'_> {
         let (shared, &Supernode { prefix, term, ref slots, .. }) = (self.shared, self.supernode);
         let sources = self.sources(end);
         let adopt = |holder| {
-            let adopt = Adopt { holder, prefix, term, end, sources: sources.clone() };
+            let adopt = Adopt { holder, prefix, term, end, sources: sources.clone(), level: shared.map().level };
             call(shared, holder, adopt, ADOPT_TIMEOUT).map(|done| Answer::Adopted(done.is_some())).boxed()
         };
         self.calls.extend(self.fenced.iter().map(|(holder, _)| adopt(*holder)));

@@ -150,7 +150,9 @@ async fn nothing_is_fenced_while_the_registry_could_not_take_the_next_term() {
 async fn a_registry_that_is_lost_or_old_is_not_used_until_it_is_rebuilt() {
     for emptied in [false, true] {
         let stage = Stage::formed(16, &["a"]).await;
-        let rebuilt = || rebuild(stage.platform("operator"), Arc::new(stage.clone()), vec!["n9".into()], false);
+        let rebuilt = || {
+            rebuild(stage.platform("operator"), Arc::new(stage.clone()), vec!["n9".into()], false, Default::default())
+        };
         let backup = stage.0.lock().registry.clone();
         stage.execute(AdminCommand::SetBudget { bytes_per_second: 7 }).await.unwrap();
         sleep(SECOND).await;
@@ -171,7 +173,9 @@ async fn a_registry_that_is_lost_or_old_is_not_used_until_it_is_rebuilt() {
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_is_not_ready_while_nodes_wait_for_a_rebuild_that_went_into_another_registry() {
     let stage = Stage::formed(16, &["a"]).await;
-    let rebuild_into = |registry| rebuild(stage.platform("operator"), Arc::new(registry), vec!["n9".into()], false);
+    let rebuild_into = |registry| {
+        rebuild(stage.platform("operator"), Arc::new(registry), vec!["n9".into()], false, Default::default())
+    };
     assert!(stage.is_ready("a"));
 
     rebuild_into(Stage::default()).await.unwrap();

@@ -128,8 +128,13 @@ impl Stage {
 
     pub fn start(&self, name: &str) {
         let (life, form_at) = (CancellationToken::new(), self.0.lock().nodes.len());
-        let config =
-            CoordinatorConfig { name: name.into(), form_at, salt: Default::default(), settings: Settings::default() };
+        let config = CoordinatorConfig {
+            name: name.into(),
+            program: Default::default(),
+            form_at,
+            salt: Default::default(),
+            settings: Settings::default(),
+        };
         let coordinator = Coordinator::start(config, self.process(name, life.clone()), Arc::new(self.clone()));
         self.0.lock().coordinators.insert(name.into(), (coordinator, life));
     }
@@ -181,6 +186,7 @@ impl Script {
                 name_changes: 0,
                 retained: Default::default(),
                 owes_steps: false,
+                level: Some(map.level),
                 prefix: supernode.prefix,
                 term: supernode.term,
                 condition: Condition::Open,
@@ -199,6 +205,7 @@ impl Script {
             led.map(|supernode| lead(map, supernode))
         });
         NodeReport {
+            program: Default::default(),
             info: NodeInfo {
                 name: text(name),
                 peer_endpoint: text(name),
@@ -285,7 +292,7 @@ impl Network for Process {
         if script.lock().nodes.get(to).is_none_or(|node| node.dead) {
             return Err(Unreachable { to: to.into(), why: "refused".into() });
         }
-        let request = Incoming::parse(request).unwrap();
+        let request = Incoming::parse(request, &Default::default()).unwrap();
         script.lock().fences += usize::from(request.kind == Fence::KIND);
         script.lock().steps += usize::from(request.kind == Step::KIND);
         let round_aborts = script.lock().round_aborts;

@@ -111,6 +111,7 @@ fn describe(act: &Act) -> String {
         }
         Act::Ordered(AdminCommand::DismissJob { key, .. }) => format!("dismissed the job {}", shown(key)),
         Act::Ordered(AdminCommand::DismissLostJobs) => "dismissed the jobs that an abandonment has lost".into(),
+        Act::Ordered(AdminCommand::RaiseLevel { level }) => format!("finished the upgrade to level {level}"),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -36,6 +36,7 @@ mod supernode;
 mod sync;
 mod target;
 mod token;
+mod upgrade;
 mod verify;
 
 pub use self::expire::local_zone;
@@ -83,6 +84,8 @@ pub enum Command {
     Budget(admin_commands::BudgetArgs),
     /// Show the grid's time, or confirm the nodes' clocks after they were set or the grid was off
     Clock(clock::Args),
+    /// Show the grid's level and each daemon's release, or finish an upgrade
+    Upgrade(upgrade::Args),
     /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
     Token(token::Command),
@@ -119,6 +122,7 @@ impl Command {
             Self::Token(command) => token::run(grid, command).await,
             Self::Domain(command) => domain::run(grid, command).await,
             Self::Clock(args) => clock::run(&grid.client()?, args).await,
+            Self::Upgrade(args) => upgrade::run(&grid.client()?, args).await,
             Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
             Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => admin_commands::gc(grid, args).await,

@@ -1,8 +1,9 @@
 //! `gridvault node roll`: a rolling restart. Each node is restarted only while every block has all 12 fragments.
 
-use std::{ffi::OsString, process::Command, time::Duration};
+use std::{process::Command, time::Duration};
 
 use anyhow::{Context, bail, ensure};
+use futures::future::join_all;
 use gridvault_api::{Error, Health, NodeStatus, Status};
 use gridvault_client::Client;
 use tokio::time::{Instant, sleep};
@@ -18,17 +19,26 @@ pub struct Args {
     /// How long to wait for the grid to be healthy, before each node and after the last
     #[arg(long, default_value = "1h", value_parser = parse_duration, value_name = "DURATION")]
     wait: Duration,
-    /// The command that restarts one node, with {} for its name, such as: ssh {} systemctl restart gridvault-node
+    /// Restart a host's nodes together, whenever the grid could lose any host and still take backups
+    #[arg(long, value_enum, default_value_t = Unit::Node)]
+    by: Unit,
+    /// The command that restarts one node, with {} for its name and {host} for its host's, such as: ssh {} systemctl restart gridvault-node
     #[arg(last = true, required = true, value_name = "COMMAND")]
     command: Vec<String>,
 }
 
-pub async fn run(client: &Client, Args { mut names, wait, command }: Args) -> anyhow::Result<()> {
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Unit {
+    Node,
+    Host,
+}
+
+pub async fn run(client: &Client, Args { mut names, wait, by, command }: Args) -> anyhow::Result<()> {
     let nodes = client.status().await?.nodes;
     if let Some(unknown) = names.iter().find(|name| nodes.iter().all(|node| node.name != **name)) {
         bail!("there is no node named {unknown}");
     }
-    let mut status = until_whole(client, None, wait).await.context("no node has been restarted")?;
+    let mut status = until_whole(client, &[], wait).await.context("no node has been restarted")?;
     ensure!(
         status.nodes.iter().all(|node| !node.up || !node.mounts.is_empty()),
         "this grid's release does not show whether a node has restarted; use the `gridvault` of that release"
@@ -43,22 +53,49 @@ pub async fn run(client: &Client, Args { mut names, wait, command }: Args) -> an
             ));
         }
     }
-    for (done, name) in names.iter().enumerate() {
-        let before = status.nodes.iter().find(|node| node.name == *name).cloned();
-        let before = before.with_context(|| format!("{name} has left the grid"))?;
-        note(format_args!("Restarting {name} ({} of {})", done + 1, names.len()));
-        let words: Vec<OsString> = command.iter().map(|word| word.replace("{}", name).into()).collect();
-        let restart = tokio::task::spawn_blocking(move || Command::new(&words[0]).args(&words[1..]).status());
-        let ended = restart.await?.with_context(|| format!("cannot run {}", command[0]))?;
-        ensure!(ended.success(), "the command for {name} ended with {ended}; no other node has been touched since");
-        status = until_whole(client, Some(&before), wait).await.with_context(|| format!("stopped after {name}"))?;
+    let mut left = names.clone();
+    while !left.is_empty() {
+        let done = names.len() - left.len();
+        let group = take_next(&mut left, by, &status)?;
+        let shown = Vec::from_iter(group.iter().map(|node| node.name.as_str())).join(", ");
+        note(format_args!("Restarting {shown} ({} of {})", done + group.len(), names.len()));
+        // Each command is waited for, even if another has failed.
+        join_all(group.iter().map(|node| restart(&command, node))).await.into_iter().collect::<anyhow::Result<()>>()?;
+        status = until_whole(client, &group, wait).await.with_context(|| format!("stopped after {shown}"))?;
     }
     note(format_args!("Restarted {} of {} nodes, and the grid is healthy.", names.len(), status.nodes.len()));
     Ok(())
 }
 
-/// Waits until the next node may be restarted. `restarted` is the last one, as it was before its restart.
-async fn until_whole(client: &Client, restarted: Option<&NodeStatus>, timeout: Duration) -> anyhow::Result<Status> {
+/// Takes the nodes to restart next: the first, and the others of its host if the margins allow that just now.
+fn take_next(left: &mut Vec<String>, by: Unit, status: &Status) -> anyhow::Result<Vec<NodeStatus>> {
+    let named = |name: &String| status.nodes.iter().find(|node| node.name == *name);
+    let first = left.remove(0);
+    let first = named(&first).with_context(|| format!("{first} has left the grid"))?;
+    let is_beside = |name: &String| named(name).is_some_and(|it| it.host == first.host && it.name != first.name);
+    let mut group = vec![first.clone()];
+    if by == Unit::Host && left.iter().any(is_beside) {
+        if status.margin.hosts.min(status.write_margin.hosts) > 0 {
+            group.extend(status.nodes.iter().filter(|it| is_beside(&it.name) && left.contains(&it.name)).cloned());
+            left.retain(|name| !is_beside(name));
+        } else {
+            note(format_args!("{} goes alone, since backups or restores could stop without a whole host", first.name));
+        }
+    }
+    Ok(group)
+}
+
+async fn restart(command: &[String], NodeStatus { name, host, .. }: &NodeStatus) -> anyhow::Result<()> {
+    let fill = |word: &String| Vec::from_iter(word.split("{}").map(|part| part.replace("{host}", host))).join(name);
+    let words = Vec::from_iter(command.iter().map(fill));
+    let restart = tokio::task::spawn_blocking(move || Command::new(&words[0]).args(&words[1..]).status());
+    let ended = restart.await?.with_context(|| format!("cannot run {}", command[0]))?;
+    ensure!(ended.success(), "the command for {name} ended with {ended}; no other node has been touched since");
+    Ok(())
+}
+
+/// Waits until the next nodes may be restarted. `restarted` has the last ones, as they were before their restart.
+async fn until_whole(client: &Client, restarted: &[NodeStatus], timeout: Duration) -> anyhow::Result<Status> {
     let began = Instant::now();
     loop {
         let mut status = client.status().await?;
@@ -74,8 +111,8 @@ async fn until_whole(client: &Client, restarted: Option<&NodeStatus>, timeout: D
     }
 }
 
-fn obstacle(status: &Status, restarted: Option<&NodeStatus>) -> Option<String> {
-    if let Some(before) = restarted {
+fn obstacle(status: &Status, restarted: &[NodeStatus]) -> Option<String> {
+    for before in restarted {
         // The command may return long before its node goes down, as `reboot` does.
         let is_new = |now: &NodeStatus| now.up && now.mounts.iter().all(|mount| !before.mounts.contains(mount));
         if !status.nodes.iter().any(|now| now.name == before.name && is_new(now)) {
@@ -93,15 +130,33 @@ fn obstacle(status: &Status, restarted: Option<&NodeStatus>) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::SupernodeStatus;
+    use gridvault_api::{Margin, SupernodeStatus};
 
     use super::*;
+
+    #[test]
+    fn a_hosts_nodes_go_together_only_while_reads_and_writes_would_both_outlast_any_host() {
+        let groups = |by, [reads, writes]: [u32; 2], names: &str| {
+            let node = |name: &str| NodeStatus { name: name.into(), host: name[..1].into(), ..Default::default() };
+            let [margin, write_margin] = [reads, writes].map(|hosts| Margin { hosts, ..Margin::default() });
+            let nodes = ["a1", "b1", "a2", "b2", "a3"].map(node).into();
+            let status = Status { nodes, margin, write_margin, ..Status::default() };
+            let mut left = Vec::from_iter(names.split(' ').map(String::from));
+            let groups = std::iter::from_fn(|| (!left.is_empty()).then(|| take_next(&mut left, by, &status).unwrap()));
+            Vec::from_iter(groups.map(|group| String::from_iter(group.into_iter().map(|node| node.name)))).join(" ")
+        };
+        assert_eq!(groups(Unit::Host, [1, 1], "a1 b1 a2 b2 a3"), "a1a2a3 b1b2");
+        assert_eq!(groups(Unit::Host, [1, 1], "b2 a3 a1"), "b2 a3a1");
+        for (by, margins) in [(Unit::Host, [1, 0]), (Unit::Host, [0, 1]), (Unit::Node, [1, 1])] {
+            assert_eq!(groups(by, margins, "a1 b1 a2"), "a1 b1 a2");
+        }
+    }
 
     #[test]
     fn a_roll_waits_for_supernodes_and_not_for_versions_that_lack_abandoned_blocks() {
         let waits = |health| {
             let (supernodes, coordinator) = (vec![SupernodeStatus { health, ..Default::default() }], Some("c1".into()));
-            obstacle(&Status { health: Health::Unavailable, supernodes, coordinator, ..Status::default() }, None)
+            obstacle(&Status { health: Health::Unavailable, supernodes, coordinator, ..Status::default() }, &[])
                 .is_some()
         };
         assert_eq!([Health::Healthy, Health::Degraded].map(waits), [false, true]);

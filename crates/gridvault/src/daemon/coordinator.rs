@@ -30,6 +30,7 @@ use crate::{commands::console::print, connect::GridArgs};
 
 pub const LISTEN: &str = "127.0.0.1:7410";
 const ETCD_PREFIX: &str = "/gridvault/";
+const CANNOT_START: &str = "cannot start the coordinator";
 const THREADS: usize = 2;
 
 #[derive(Subcommand)]
@@ -156,6 +157,8 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     options.settings.warn_of_limits();
     let security = options.security.load()?;
     let registry = options.registry.open(&security)?;
+    let program = super::program()?;
+    gridvault_coordinator::check_level(registry.clone(), &program).await.context(CANNOT_START)?;
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     let address = listener.local_addr()?;
     let name = match options.name {
@@ -165,6 +168,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, %address, "the coordinator is listening");
     let config = CoordinatorConfig {
         name,
+        program,
         form_at: options.form_at.unwrap_or(SLOTS),
         salt: Salt(rand::random()),
         settings: options.settings.settings(),
@@ -174,15 +178,19 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     let watched = WatchedCoordinator::new(coordinator.clone(), security.token_key());
     super::monitor(options.monitor_listen.as_deref(), &security, Arc::new(watched)).await?;
     super::tell_systemd_of_start();
-    network.serve(listener, address.to_string(), coordinator).await;
-    Ok(())
+    tokio::select! {
+        () = network.serve(listener, address.to_string(), coordinator.clone()) => Ok(()),
+        unspoken = coordinator.until_left_behind() => Err(unspoken).context(CANNOT_START),
+    }
 }
 
 pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> anyhow::Result<()> {
     options.registry.folder.as_deref().map_or(Ok(()), check_is_not_anothers)?;
     let security = options.security.load()?;
     let (platform, _) = super::platform(&security)?;
-    let map = gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force).await?;
+    let map =
+        gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force, super::program()?)
+            .await?;
     print(format_args!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len()))?;
     Ok(())
 }

@@ -115,6 +115,7 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     };
     let config = NodeConfig {
         info: info.clone(),
+        program: super::program()?,
         coordinators: if options.coordinators.is_empty() {
             vec![coordinator::LISTEN.into()]
         } else {
@@ -149,6 +150,7 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     tokio::select! {
         outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.gateway_acceptor()?) => Ok(outcome?),
         () = network.serve(peers, info.peer_endpoint, node.clone()) => Ok(()),
+        unspoken = node.until_left_behind() => Err(unspoken).context("cannot start the node"),
         () = node.until_misled() => start_again(program?),
     }
 }

@@ -7,7 +7,8 @@ use std::{
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use gridvault_api::{Grant, Token, TokenKey};
+use gridvault_api::{AdminCommand, AdminReply, Grant, Program, Token, TokenKey, UnspokenLevel};
+use gridvault_coordinator::ANNOUNCE_EVERY;
 use gridvault_grpc::ClientCredentials;
 use gridvault_os::OsHost;
 use gridvault_platform::Endpoint;
@@ -27,6 +28,9 @@ const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// Shorter than the minute after which most S3 clients time out, so that they get an error that says why.
 const GRID_TIMEOUT: Duration = Duration::from_secs(50);
 const DISCOVER_EVERY: Duration = Duration::from_secs(60);
+/// An endpoint starts after this long even if the grid has not told its level, since the grid may be down.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const CANNOT_RUN: &str = "cannot run the S3 endpoint";
 const MAX_THREADS: usize = 16;
 /// The signing key for an `--insecure` grid. S3 clients insist on signing requests, even if no token is needed.
 const NO_SECRET: TokenKey = TokenKey([0; 32]);
@@ -114,7 +118,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     let own_pass = ClientCredentials::new(trust, &token_key.sign(&Grant::authority()));
     let own_client = connect::client(OsHost::current(), gateways, own_pass.clone(), client_options, Default::default());
     tokio::spawn(keep_discovering_gateways(own_client.clone()));
-    let grid = own_pass.grid();
+    let (grid, announcer, program) = (own_pass.grid(), own_client.clone(), super::program()?);
     let connect = move |token| own_client.sibling(connect::connector(own_pass.sibling(&token), Default::default()));
     let endpoint = gridvault_s3::Endpoint {
         token_key,
@@ -127,11 +131,31 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         certified_names: security.0.iter().flat_map(|credentials| credentials.dns_names()).cloned().collect(),
     };
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
+    let name = super::advertised(&listener, None)?;
+    let announce = || announce(&announcer, &name, &program);
+    tokio::time::timeout(FIRST_ANSWER_WITHIN, announce()).await.unwrap_or(Ok(())).context(CANNOT_RUN)?;
+    let keep_announcing = async {
+        loop {
+            announce().await.context(CANNOT_RUN)?;
+            tokio::time::sleep(ANNOUNCE_EVERY).await;
+        }
+    };
     super::tell_systemd_of_start();
     tracing::info!(version = env!("CARGO_PKG_VERSION"), address = %listener.local_addr()?, "the S3 endpoint is listening");
     tokio::select! {
         never = endpoint.serve(listener) => match never {},
         () = until_gone(options.end_with.as_deref()) => Ok(()),
+        left_behind = keep_announcing => left_behind,
+    }
+}
+
+/// Tells the grid of this endpoint, so that no upgrade is finished without it. Its records in the grid are part of the
+/// level, so it must not serve a grid whose level it does not speak.
+async fn announce(client: &gridvault_client::Client, name: &str, program: &Program) -> Result<(), UnspokenLevel> {
+    match client.execute(AdminCommand::AnnounceEndpoint { name: name.into(), program: program.clone() }).await {
+        Ok(AdminReply::Level(level)) => program.check_speaks(level),
+        // The search for gateways warns of a grid that does not answer.
+        _ => Ok(()),
     }
 }
 

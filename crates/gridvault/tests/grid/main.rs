@@ -58,6 +58,7 @@ mod slow_links;
 mod tenants;
 mod traps;
 mod two_grids;
+mod upgrades;
 mod verifying;
 mod versions;
 mod volumes;

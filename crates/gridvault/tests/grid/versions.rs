@@ -56,7 +56,7 @@ struct OlderCoordinator;
 #[async_trait::async_trait]
 impl Service for OlderCoordinator {
     async fn handle(self: Arc<Self>, request: Bytes) -> Message {
-        reject(Incoming::parse([&[99], &request[1..]].concat().into()).err().unwrap())
+        reject(Incoming::parse([&[99], &request[1..]].concat().into(), &Default::default()).err().unwrap())
     }
 }
 

@@ -16,7 +16,8 @@ use futures::{
 };
 use gridvault_api::{
     Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainChange, DomainInfo, DomainUsage, Error, Grant,
-    Issued, ListRequest, MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, Shelf, TokenKey, UsageList,
+    Issued, Level, ListRequest, MAX_AUDIT_EVENTS, NewToken, Result, Role, Serial, Setting, Shelf, TokenKey, UsageList,
+    check_all_speak,
 };
 use gridvault_block::Domain;
 use gridvault_platform::Host;
@@ -64,7 +65,13 @@ pub struct AdminCommands<'a> {
 
 impl AdminCommands<'_> {
     pub async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
+        let (needed, map) = (command.clone().without_ticket().level(), &self.router.map);
+        if needed > Level::OLDEST {
+            map.program.check_feature(needed, self.router.newest_map().await?.level)?;
+        }
         let reply = match command {
+            AdminCommand::ReadUpgrade => return self.read_upgrade().await.map(AdminReply::Upgrade),
+            AdminCommand::AnnounceEndpoint { name, program } => return self.announce_endpoint(name, program).await,
             AdminCommand::CreateToken(token) => self.create_token(token).await,
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
@@ -93,6 +100,12 @@ impl AdminCommands<'_> {
                 if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
                 {
                     *number = Some(self.number_of(domain).await?);
+                }
+                if let Setting::Level { level } = setting {
+                    let upgrade = self.read_upgrade().await?;
+                    if level > upgrade.level {
+                        check_all_speak(level, &upgrade.daemons)?;
+                    }
                 }
                 let mut changed = None;
                 if let Setting::Domain { number, changes, .. } = &setting {

@@ -32,6 +32,7 @@ mod status_poll;
 mod successors;
 mod tickets;
 mod trails;
+mod upgrade;
 mod walk;
 
 use std::{

@@ -28,6 +28,7 @@ pub mod clock;
 mod coding;
 mod holders;
 mod leaders;
+mod level;
 mod peers;
 mod pins;
 mod queue;
@@ -144,6 +145,7 @@ impl Leader {
         leader.tasks.spawn(leader.clone().lead(before.and_then(|before| before.chain.snapshot()), queue));
         leader.tasks.spawn_aside(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
+        leader.tasks.spawn(leader.clone().follow_level());
         leader.tasks.spawn_aside(node.clone().keep_retention(leader.clone()));
         leader.tasks.spawn(node.clone().keep_trails(leader.clone()));
         leader
@@ -181,6 +183,7 @@ impl Leader {
             _ => Condition::Opening,
         };
         let acknowledged = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.position).unwrap_or_default();
+        let level = snapshot.as_ref().filter(|it| it.open).map(|it| it.state.level);
         let name_changes = snapshot.as_ref().map_or(0, |it| it.state.roots.name_changes());
         let owes_steps = snapshot.as_ref().is_some_and(|it| it.state.trails.are_behind());
         let (contents, survey) =
@@ -193,6 +196,7 @@ impl Leader {
             name_changes,
             retained: *self.retained.lock(),
             owes_steps,
+            level,
             awaited: self.chain.peers.awaited(SILENT),
             contents,
             survey,

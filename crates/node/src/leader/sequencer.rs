@@ -264,6 +264,10 @@ impl Sequencer {
                 [Item::Root { request, stamp }] => self
                     .check_access(request, &stamp.by)
                     .and_then(|()| self.tickets.check(request, stamp.by.domain, Some(state.position.next()))),
+                // Its sender may have had the raised map sooner than all 12 peers.
+                [Item::Record(record)] if record.level() > state.level => {
+                    Err(Fault::NotNow("a supernode has yet to take the grid's new level".into()))
+                }
                 _ => Ok(()),
             };
             if !fits {
@@ -338,9 +342,10 @@ impl Sequencer {
             "a batch of term {term} is built on {previous:?}, but the last acknowledged batch is {acknowledged:?}"
         );
         let mut after_a_change = batch.records.iter().skip_while(|it| !it.outdates_decisions());
-        let is_outdated = after_a_change.any(|record| matches!(record, Record::Root(_)));
+        let is_outdated = after_a_change.any(Record::is_a_decision);
         invariant!("R3", !is_outdated, "a root request was decided without an earlier record of its batch");
         for record in &batch.records {
+            invariant!("R26", record.level() <= state.level, "a log of level {} would get a later record", state.level);
             if let Record::Advance { epoch, .. } = *record {
                 invariant!("R17", epoch <= state.epoch().next(), "epoch {} would jump to {epoch}", state.epoch());
             }

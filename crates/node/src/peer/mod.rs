@@ -120,11 +120,12 @@ impl Recovered {
             node.config.limits,
             node.counters.clone(),
             give_up,
+            node.config.program.clone(),
         )
         .await?;
-        let volume = store.volume.clone();
+        let (volume, program) = (store.volume.clone(), node.config.program.clone());
         let load = move |_: &dyn Files| {
-            let (saved_map, replicas) = (SavedMap::load(&volume)?, Replicas::load(&volume, &promises)?);
+            let (saved_map, replicas) = (SavedMap::load(&volume, &program)?, Replicas::load(&volume, &promises)?);
             io::Result::Ok((Arc::new(saved_map), Arc::new(replicas), volume.has_an_older_format()))
         };
         let (saved_map, replicas, is_older) = store.disk.run(load).await.inspect_err(|_| tasks.end())?;

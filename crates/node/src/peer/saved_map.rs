@@ -4,19 +4,21 @@
 
 use std::{io, sync::Arc};
 
-use gridvault_api::Serial;
+use gridvault_api::{Level, Program, Serial};
+use gridvault_platform::OtherVersion;
 use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, lineage::MapId, map::Map};
-use gridvault_wire::peer::Shard;
+use gridvault_wire::{Fault, peer::Shard};
 use tokio::sync::watch;
 
 use super::{
+    MAP_TIMEOUT,
     cuts::{Cuts, notes_for},
     has_reached,
 };
 use crate::{
     local_map::LocalMap,
     store::{Edit, FileName, MAX_WHOLE_BYTES, Store, Volume},
-    wait::first_where,
+    wait::{first_where, within},
 };
 
 // The file is read whole, and holds a map and as much again in deltas.
@@ -31,11 +33,11 @@ struct File {
 
 impl File {
     /// The delta to append, or `None` if the file is to be written afresh. Each new scrub pass has it written afresh,
-    /// against bit rot.
+    /// against bit rot, and so does a new level, which the file begins with.
     fn delta_to(&self, map: &Map) -> Option<Vec<u8>> {
         let frame = frame::encode(&MapDelta::between(&self.map, map)?);
         let fits = self.bytes + frame.len() as u64 <= 2 * self.whole_bytes;
-        (fits && map.scrub.pass == self.map.scrub.pass).then_some(frame)
+        (fits && map.scrub.pass == self.map.scrub.pass && map.level == self.map.level).then_some(frame)
     }
 }
 
@@ -43,9 +45,13 @@ impl File {
 pub struct SavedMap(watch::Sender<Option<Arc<Map>>>);
 
 impl SavedMap {
-    pub(super) fn load(volume: &Volume) -> io::Result<Self> {
-        let map = Map::from_saved(&volume.salvage_or_empty(FileName::Map)?).ok().map(Arc::new);
-        Ok(Self(watch::Sender::new(map)))
+    pub(super) fn load(volume: &Volume, program: &Program) -> io::Result<Self> {
+        let file = volume.salvage_or_empty(FileName::Map)?;
+        // The identity says so too, unless it has rotted.
+        if let Some(level) = Map::level_of_saved(&file).filter(|level| !program.reads(*level)) {
+            OtherVersion::check("the format of the disk's map", level.0, program.newest.0)?;
+        }
+        Ok(Self(watch::Sender::new(Map::from_saved(&file).ok().map(Arc::new))))
     }
 
     pub(super) fn latest(&self) -> Option<Arc<Map>> {
@@ -55,6 +61,11 @@ impl SavedMap {
     /// Waits until this disk has saved a map with the shard's term, or a later term.
     pub(super) async fn wait_for_term(&self, shard: &Shard) {
         drop(self.0.subscribe().wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, shard))).await);
+    }
+
+    /// Waits briefly until this disk has saved a map of this level, and so bears it.
+    pub async fn wait_for_level(&self, level: Level) -> Result<(), Fault> {
+        within(2 * MAP_TIMEOUT, "the map", first_where(&self.0, |map| map.level >= level)).await.map(drop)
     }
 
     /// Waits until this disk has saved a map in which the token is revoked.
@@ -84,10 +95,15 @@ impl SavedMap {
         if self.latest().is_none() && store.volume.noted_grids().is_empty() {
             local_map.wait_until(|map| map.names_disk(store.id)).await;
         }
+        // A disk whose identity has rotted has lost its level with it. A failure is remembered by the volume.
+        drop(store.bear(self.latest().map(|map| map.level).unwrap_or_default()).await);
         let mut file: Option<File> = None;
         loop {
             let saved = self.0.borrow().as_ref().map_or(0, |map| map.version);
             let map = local_map.newer_than(saved).await;
+            if store.bear(map.level).await.is_err() {
+                return;
+            }
             cuts.heed(&map).await;
             let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
             let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {

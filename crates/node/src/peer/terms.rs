@@ -301,8 +301,10 @@ impl Terms {
     }
 
     /// Makes a fenced disk's log reach the end that the coordinator has chosen for the term (R5).
-    pub async fn adopt(&self, Adopt { holder, prefix, term, end, sources }: Adopt) -> Result<(), Fault> {
+    pub async fn adopt(&self, Adopt { holder, prefix, term, end, sources, level }: Adopt) -> Result<(), Fault> {
         let replica = self.replicas.get(prefix)?;
+        // An old copy of a disk may name the term, and be from before that took the level.
+        self.saved_map.wait_for_level(level).await?;
         let _write_lock = replica.write_lock.lock().await;
         let is_left_out = replica.promise() > Promise::fenced(term) && may_end(&*self.map.current()?, &replica, term);
         if replica.promise() != Promise::fenced(term) && !is_left_out {

@@ -1,7 +1,8 @@
-//! The disk's identity file, its superblock: the disk's id, and the version of the on-disk format.
+//! The disk's identity file, its superblock: the disk's id, and its format, which is the highest level that it has seen.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
+use gridvault_api::{Level, Program};
 use gridvault_platform::{Files, OtherVersion};
 use gridvault_protocol::{frame, map::DiskId, prefix::Prefix};
 use gridvault_wire::Fault;
@@ -9,18 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Reason, Store, Volume};
 
-/// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 12;
+/// The format of a new disk, which any grid that this release can join may be given.
+const FORMAT: u32 = Level::OLDEST.0 as u32;
 /// The formats since this one have only added kinds of file and record. A disk in any of them is brought up to date once
 /// a coordinator of this release governs its node.
 const OLDEST_FORMAT: u32 = 5;
 /// The files `identity` and `generation` are never longer than this.
 const MAX_IDENTITY_BYTES: u64 = 64;
 
-#[derive(Serialize, Deserialize)]
-struct Identity {
-    format: u32,
-    disk: DiskId,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub format: u32,
+    pub disk: DiskId,
 }
 
 impl Store {
@@ -36,22 +37,49 @@ impl Store {
         Ok(())
     }
 
+    /// Makes programs that lack `level` refuse this disk. Nothing of that level may be stored before (R26).
+    pub async fn bear(&self, level: Level) -> Result<(), Fault> {
+        if u32::from(level.0) > FORMAT && self.commit_format(level.0.into(), None).await? {
+            // An old program then stops before it replays the journal. If this fails, it stops after.
+            drop(self.flush_journal().await);
+        }
+        Ok(())
+    }
+
     async fn commit_identity(&self, disk: DiskId) -> Result<(), Fault> {
-        let identity = frame::encode_twice(&Identity { format: FORMAT, disk });
-        self.commit(Edit::replace(FileName::Identity, identity)).await?;
+        self.commit_format(FORMAT, Some(disk)).await?;
         self.flush_journal().await
+    }
+
+    /// The format never falls. Without a `disk` id to write, this commits only a rise. Returns whether it has committed.
+    async fn commit_format(&self, least: u32, disk: Option<DiskId>) -> Result<bool, Fault> {
+        let mut borne = self.format.lock().await;
+        let Some(disk) = disk.or((least > *borne).then_some(self.id)) else { return Ok(false) };
+        let format = least.max(*borne);
+        self.commit(Edit::replace(FileName::Identity, frame::encode_twice(&Identity { format, disk }))).await?;
+        *borne = format;
+        Ok(true)
     }
 }
 
 /// Returns `None` if the file is missing or corrupt, and fails if the disk is in another version's format.
 pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
+    Ok(read(volume, Level::is_known)?.map(|identity| identity.disk))
+}
+
+/// Like [`read_identity`], for a node that runs `program`.
+pub(super) fn read_identity_as(volume: &Volume, program: &Program) -> io::Result<Option<Identity>> {
+    read(volume, |level| program.reads(level))
+}
+
+fn read(volume: &Volume, reads: impl Fn(Level) -> bool) -> io::Result<Option<Identity>> {
     let bytes = volume.salvage_all(FileName::Identity)?.bytes;
     // The format number is decoded on its own first, since in another format anything may follow it.
     let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
-    if !(OLDEST_FORMAT..FORMAT).contains(&format) {
-        OtherVersion::check("the disk's format", format, FORMAT)?;
+    if !(OLDEST_FORMAT..FORMAT).contains(&format) && !format.try_into().map(Level).is_ok_and(reads) {
+        OtherVersion::check("the disk's format", format, Level::NEWEST.0)?;
     }
-    Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
+    Ok(frame::decode_either(&bytes).ok())
 }
 
 impl Volume {
@@ -68,7 +96,7 @@ pub type Promises = BTreeMap<Prefix, Vec<u8>>;
 /// cannot tell which terms it was fenced for must not answer under its old id.
 ///
 /// The promises are returned too, since a second read of them might fail where this one has not.
-pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<(DiskId, Promises)> {
+pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: Identity) -> io::Result<(DiskId, Promises)> {
     let mut promises = read_promises(volume)?;
     let is_corrupt = |_: &Prefix, bytes: &mut Vec<u8>| frame::decode_either::<()>(bytes).is_err();
     if volume.is_overflowing() && promises.iter_mut().any(|(chain, bytes)| is_corrupt(chain, bytes)) {
@@ -82,9 +110,9 @@ pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskI
     if let Some(id) = known.filter(|_| corrupt.is_empty()) {
         return Ok((id, promises));
     }
-    write_identity(volume, fresh)?;
+    write_identity(volume, Identity { format: fresh.format.max(FORMAT), ..fresh })?;
     corrupt.into_iter().try_for_each(|(chain, _)| volume.remove(FileName::Chain(chain, ChainFile::Promise)))?;
-    Ok((fresh, promises))
+    Ok((fresh.disk, promises))
 }
 
 /// A promise that bad sectors hide, so that [`keep_or_renew`] would give up the disk's id.
@@ -103,9 +131,9 @@ fn read_promises(volume: &Volume) -> io::Result<Promises> {
 }
 
 /// Makes this a new disk in the eyes of the grid (R8). Any fragments on it are kept until leaders release them.
-fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<()> {
-    let draft = FileName::Draft(disk.0);
-    volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
+fn write_identity(volume: &Volume, identity: Identity) -> io::Result<()> {
+    let draft = FileName::Draft(identity.disk.0);
+    volume.write(draft, 0, &frame::encode_twice(&identity))?;
     volume.install(draft, FileName::Identity)
 }
 
@@ -118,7 +146,7 @@ pub fn init_disk(files: Arc<dyn Files>, id: DiskId, may_create: impl FnOnce() ->
     }
     may_create()?;
     volume.drafts().try_for_each(|draft| volume.remove(draft))?;
-    write_identity(&volume, id).map(|()| true)
+    write_identity(&volume, Identity { format: FORMAT, disk: id }).map(|()| true)
 }
 
 /// Whether a folder without a readable identity has been a disk, or else is blank. Fails if it has somebody else's files,

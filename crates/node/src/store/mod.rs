@@ -33,7 +33,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use gridvault_api::Pace;
+use gridvault_api::{Pace, Program};
 use gridvault_platform::{Disk, Files, Host};
 use gridvault_protocol::{
     invariant,
@@ -86,6 +86,8 @@ pub struct Store {
     long_jobs: Arc<Semaphore>,
     /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
+    /// Likewise the format in the `identity` file.
+    format: Mutex<u32>,
     timer: Timer,
     gauges: load::Gauges,
     turns: Turns,
@@ -106,11 +108,12 @@ impl Store {
         limits: Limits,
         counters: Arc<Counters>,
         give_up: Option<FileName>,
+        program: Program,
     ) -> io::Result<(Arc<Self>, Promises)> {
         let host = tasks.host.clone();
         let (files, label, fresh) = (disk.files(), disk.label(), DiskId(host.random()));
-        let recovery = Recovery { files, label, counters, limits, fresh, give_up };
-        let Recovered { volume, id, promises, generation, unreplayed, obstacles } =
+        let recovery = Recovery { files, label, counters, limits, fresh, give_up, program };
+        let Recovered { volume, id, format, promises, generation, unreplayed, obstacles } =
             disk.run(move |_: &dyn Files| recovery.run()).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
@@ -131,6 +134,7 @@ impl Store {
             jobs,
             long_jobs,
             generation: Mutex::new(generation),
+            format: Mutex::new(format),
             timer: Timer::new(),
             gauges: load::Gauges::new(),
             turns: Turns::default(),
@@ -158,6 +162,7 @@ impl Store {
             jobs: Arc::default(),
             long_jobs: self.long_jobs.clone(),
             generation: Mutex::default(),
+            format: Mutex::default(),
             timer: Timer::new(),
             gauges: load::Gauges::new(),
             turns: Turns::default(),

@@ -2,13 +2,15 @@
 
 use std::{io, sync::Arc};
 
+use gridvault_api::Program;
 use gridvault_platform::Files;
 use gridvault_protocol::{invariant, limits::Limits, map::DiskId};
 
 use super::{
-    Counters, FileName, Life, Promises, Volume, copy_of, generation, identity,
+    Counters, FileName, Life, Promises, Volume, copy_of, generation,
+    identity::{self, Identity, read_identity_as},
     journal::{self, Unreplayed, overflow, unread},
-    read_identity, recall, replay,
+    recall, replay,
     space::is_lack_of_space,
     unreadable,
 };
@@ -22,11 +24,14 @@ pub(super) struct Recovery {
     pub fresh: DiskId,
     /// See [`super::Store::open`].
     pub give_up: Option<FileName>,
+    pub program: Program,
 }
 
 pub(super) struct Recovered {
     pub volume: Volume,
     pub id: DiskId,
+    /// The format that the disk is known to bear, or 0.
+    pub format: u32,
     pub promises: Promises,
     pub generation: u64,
     pub unreplayed: Unreplayed,
@@ -36,7 +41,8 @@ pub(super) struct Recovered {
 impl Recovery {
     pub fn run(self) -> io::Result<Recovered> {
         let volume = self.open()?;
-        let known = read_identity(&volume)?;
+        let first = read_identity_as(&volume, &self.program)?;
+        let known = first.map(|identity| identity.disk);
         if known.is_none() && !identity::has_been_a_disk(&volume, &self.files.list()?)? {
             return Err(io::Error::new(io::ErrorKind::NotFound, "it is blank"));
         }
@@ -47,15 +53,16 @@ impl Recovery {
         }
         let (volume, unreplayed, obstacles) = self.replay(volume)?;
         let made_up = (volume.life().unreadable() == Some(FileName::Identity)).then_some(self.fresh);
-        // The journal may have had a new id.
-        let known = known.and(read_identity(&volume)?).or(known).or(made_up);
-        let (id, promises) = identity::keep_or_renew(&volume, known, self.fresh)?;
+        // The journal may have had a new id, or a higher level.
+        let last = first.and(read_identity_as(&volume, &self.program)?).or(first);
+        let (known, format) = (last.map(|it| it.disk).or(made_up), last.map_or(0, |it| it.format));
+        let (id, promises) = identity::keep_or_renew(&volume, known, Identity { format, disk: self.fresh })?;
         overflow::allocate(&volume, true);
         volume.adjust_ballast();
         if volume.life() == Life::Serving && !volume.takes_commits(FileName::Draft(self.fresh.0)) {
             volume.overflow_if_possible();
         }
-        Ok(Recovered { generation: generation::load(&volume)?, volume, id, promises, unreplayed, obstacles })
+        Ok(Recovered { generation: generation::load(&volume)?, volume, id, format, promises, unreplayed, obstacles })
     }
 
     fn open(&self) -> io::Result<Volume> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::Serial;
+use gridvault_api::{Level, Serial};
 use gridvault_block::{Epoch, ReceiptKey, Salt};
 
 use super::{HealthView, Layout, admit, layout::sort_key, preview::settle_at_once};
@@ -25,6 +25,8 @@ pub fn form(
     nodes: &[NodeReport],
 ) -> Option<Map> {
     let mut map = Map {
+        level: Level::OLDEST,
+        trials: 0,
         grid,
         version: 1,
         lineage: Lineage::first(grid.0),

@@ -26,6 +26,8 @@ pub enum Refusal {
     Invalid(#[from] gridvault_api::Error),
     #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
     OtherGrid(String),
+    #[error("{0} is not let in, since its release does not speak the grid's level")]
+    OtherLevel(String),
     #[error(
         "{0} was drained and forgotten, and is not let in again. Stop it; or to use the machine anew, empty its disks \
          and run `gridvault disk init` on them"
@@ -94,6 +96,9 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     let name = &report.info.name;
     if report.map.is_some_and(|(grid, _)| grid != map.grid) {
         return Err(Refusal::OtherGrid(name.clone()));
+    }
+    if !report.program.speaks(map.level) {
+        return Err(Refusal::OtherLevel(name.clone()));
     }
     let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let info = report.info.clone();

@@ -37,6 +37,7 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
 
     for other in &live[1..] {
         map.collection.epoch = map.collection.epoch.max(other.collection.epoch);
+        map.level = map.level.max(other.level);
         map.time = map.time.max(other.time);
         map.collection.audit_failed |= other.collection.audit_failed;
         Arc::make_mut(&mut map.access).merge(&other.access);

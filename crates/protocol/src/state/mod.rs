@@ -1,6 +1,9 @@
 //! A supernode's replicated state machine: its deduplication index, roots and garbage collection state. The state is a
 //! pure function of the manifests in order, so any peer can rebuild it and take over as leader (R3).
 //!
+//! What a record does here is part of the [level](State::level): which number a token gets, and what a full table drops.
+//! A changed rule must ask for the state's level, and leave what lower levels do (R26).
+//!
 //! The data structures are persistent (copy-on-write), so a snapshot is cheap. A leader publishes a new state with each
 //! acknowledged batch, and queries, checkpoints and rounds each read the snapshot that they started with. Only the
 //! children of pointer blocks are not in memory: they stay in the log and the checkpoint, where [`crate::locate`] finds
@@ -27,7 +30,7 @@ mod trails;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Error, Grant, Root};
+use gridvault_api::{Error, Grant, Level, Root, Serial};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -75,6 +78,9 @@ pub struct State {
     /// A log that begins before this position has roots in an [old format](migrate), or its checkpoint has. A row stores it.
     #[serde(skip)]
     pub converts_through: Position,
+    /// The level by whose rules the next record is applied, and in whose layout a checkpoint is written. A row stores it.
+    #[serde(skip)]
+    pub level: Level,
 }
 
 /// The result of applying one record.
@@ -140,7 +146,8 @@ impl State {
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
-            Record::Root(decision) => return self.roots.apply(decision).into(),
+            Record::Level(level) => self.level = self.level.max(*level),
+            Record::Root(decision) | Record::TrialRoot { decision, .. } => return self.roots.apply(decision).into(),
             Record::Root11(old) => return old.replay(self),
             Record::Root10(old) => return old.replay(self),
             Record::UntypedRoot(old) => return old.replay(self),
@@ -151,6 +158,10 @@ impl State {
             },
             Record::Issue { token, revoked, audit_event, .. } | Record::Issue10 { token, revoked, audit_event } => {
                 let number = if let Record::Issue { number, .. } = record { Some(*number) } else { None };
+                if self.level == Level::TRIAL {
+                    // The trial level's rule: tokens get even numbers.
+                    self.tokens = self.tokens.clone().skipping_through(Serial(self.tokens.last().0 | 1));
+                }
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms, number);
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Expectation, Serial};
+use gridvault_api::{Expectation, Level, Serial};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,10 @@ pub enum StateRow {
     JobsAreRecalled,
     Trail(TrailRow),
     ConvertsThrough(Position),
+    /// A state that has no such row is at [`Level::FIRST`].
+    Level(Level),
+    /// [`Self::Container`] as the trial level has changed it.
+    TrialContainer(Container, ContainerId),
 }
 
 impl State {
@@ -34,13 +38,19 @@ impl State {
         let presumed_lost = std::mem::take(&mut self.index.presumed_lost).into_iter();
         let jobs = std::mem::take(&mut self.roots.jobs);
         let converts_through = Some(std::mem::take(&mut self.converts_through)).filter(|it| *it != Position::default());
+        let level = std::mem::take(&mut self.level);
+        let container_row = move |(id, container)| match level {
+            Level::TRIAL => StateRow::TrialContainer(container, id),
+            _ => StateRow::Container(id, container),
+        };
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
             .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
             .chain(converts_through.map(StateRow::ConvertsThrough))
+            .chain((level > Level::FIRST).then_some(StateRow::Level(level)))
             .chain(jobs.into_parts().map(StateRow::Job))
             .chain(std::mem::take(&mut self.trails).into_rows().map(StateRow::Trail))
-            .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
+            .chain(containers.map(container_row))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
             .chain(presumed_lost.map(|(address, possible_holders)| StateRow::PresumedLost(address, possible_holders)))
     }
@@ -58,7 +68,10 @@ impl State {
             StateRow::JobsAreRecalled => self.roots.jobs.are_recalled = true,
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),
-            StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
+            StateRow::Level(level) => self.level = level,
+            StateRow::Container(id, container) | StateRow::TrialContainer(container, id) => {
+                self.index.containers.insert(id, container);
+            }
             StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
             StateRow::PresumedLost(address, possible_holders) => {
                 drop(self.index.presumed_lost.insert(address, possible_holders))

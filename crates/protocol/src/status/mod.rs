@@ -58,6 +58,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
         && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty() && !chain.owes_steps)
+        && supernodes.iter().all(|supernode| supernode.level.is_none_or(|level| level >= map.level))
         && !has_failed_reads
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
@@ -116,6 +117,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         standstill: standstill.filter(|_| health == Health::Unavailable),
         abandoned: map.abandonments.for_callers(),
         lacks_abandoned_blocks: map.lacks_abandoned_blocks(),
+        level: Some(map.level),
         nodes,
         supernodes,
     };
@@ -203,6 +205,7 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         compressed_bytes: contents.compressed_bytes,
         splitting: health_view.is_splitting(supernode),
         moving_slots: (0..SLOTS).filter(moving).count() as u32,
+        level: health_view.chain(supernode).and_then(|chain| chain.level),
     }
 }
 
@@ -250,6 +253,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             mounts: disks.iter().map(|disk| disk.mount.0).collect(),
             unscrubbed_bytes: unscrubbed.get(&node).copied().unwrap_or(0),
             slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
+            program: report.map(|report| report.program.clone()),
             sweep_due: report.is_some_and(|report| !is_swept(map, report)),
             kept_files: report.map(|report| report.kept_files.clone()).unwrap_or_default(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),

@@ -1,5 +1,5 @@
-//! The map as registries and disks store it. Format 8 is the type [`Map`] itself. This module has the layouts of formats 4
-//! to 7, which are only ever read.
+//! The map as registries and disks store it. A map's format is its level. This module has the layouts from before
+//! levels, formats 4 to 7, which are only ever read.
 //!
 //! A type that layouts share needs a copy here before it is changed. `coordinator/tests/stored_map.rs` reads the
 //! bytes that earlier releases wrote.
@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{AuditEvent, DomainSettings, KeptPolicy, Parity, Placement, Serial};
+use gridvault_api::{AuditEvent, DomainSettings, KeptPolicy, Level, Parity, Placement, Serial};
 use gridvault_block::{Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -31,11 +31,9 @@ use crate::{
 };
 
 impl Map {
-    /// The format in which this release stores maps.
-    pub const FORMAT: u8 = 8;
-    pub const OLDEST_FORMAT: u8 = 4;
+    pub const EARLIER_FORMATS: std::ops::RangeInclusive<u8> = 4..=7;
 
-    /// Decodes a whole map of a format before [`Self::FORMAT`].
+    /// Decodes a whole map of one of [`Self::EARLIER_FORMATS`].
     pub fn from_earlier_format(format: u8, bytes: &[u8]) -> postcard::Result<Self> {
         let map: Self = match format {
             7 => postcard::from_bytes::<Map7>(bytes)?.into(),
@@ -74,6 +72,8 @@ pub(crate) struct Map7 {
 impl From<Map7> for Map {
     fn from(map: Map7) -> Self {
         Self {
+            level: Level::FIRST,
+            trials: 0,
             grid: map.grid,
             version: map.version,
             lineage: map.lineage,
@@ -149,6 +149,8 @@ impl From<Map6> for Map {
             }
         };
         Self {
+            level: Level::FIRST,
+            trials: 0,
             grid,
             version,
             lineage,

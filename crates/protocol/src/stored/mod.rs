@@ -4,4 +4,5 @@
 //! postcard writes no field names. So a type here is never reshaped once it is released, and an enum grows only at its end.
 
 pub(crate) mod backups;
+pub(crate) mod levelled;
 pub(crate) mod map;

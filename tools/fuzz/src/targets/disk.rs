@@ -74,7 +74,7 @@ fn questions(inspector: &Inspector, prefix: Prefix) -> Vec<Vec<u8>> {
 }
 
 fn request<R: Request>(request: &R) -> Vec<u8> {
-    encode(&(gridvault_wire::VERSION, R::KIND, request))
+    encode(&(R::LEVEL, R::KIND, request))
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

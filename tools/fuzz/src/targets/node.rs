@@ -73,6 +73,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let first_batch = requests.iter().find(|request| request[1] == Append::KIND).expect("the node is a peer");
     let Shard { holder, prefix, .. } = decode(&first_batch[2..]).unwrap();
     let find = Find { holder, prefix, domain: Domain::SHARED, addresses: vec![Address([0; 32])] };
-    let find = join(requests.iter().take(16).cloned().chain([encode(&(gridvault_wire::VERSION, Find::KIND, find))]));
+    let find = join(requests.iter().take(16).cloned().chain([encode(&(Find::LEVEL, Find::KIND, find))]));
     singles.chain(beginnings).chain([find]).collect()
 }

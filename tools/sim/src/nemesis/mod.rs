@@ -6,6 +6,7 @@ mod fault;
 mod handovers;
 mod harm;
 mod registry;
+mod upgrades;
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-pub use self::{ambush::growth_steps, fault::Fault};
+pub use self::{ambush::growth_steps, fault::Fault, upgrades::end_upgrade};
 use self::{harm::HarmBudget, registry::Mishaps};
 use crate::{
     Check,
@@ -128,6 +129,8 @@ impl Nemesis {
                     grid.add_node();
                 }
             }
+            Fault::Roll => self.roll_some().await,
+            Fault::FinishUpgrade => self.finish_upgrade().await,
             Fault::Drain => return self.drain().await,
             Fault::Harm(harm) => self.harm(harm).await,
         }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AbandonCost, AdminCommand, Root};
+use gridvault_api::{AbandonCost, AdminCommand, Program, Root};
 use gridvault_coordinator::{MAP_KEY, RebuildError, encode_map, rebuild};
 use gridvault_protocol::{map::Map, prefix::Prefix};
 use tokio::{task::JoinHandle, time::sleep};
@@ -68,7 +68,16 @@ impl SimGrid {
     pub fn lose_and_rebuild_registry(&self) {
         self.with(async |User { grid, process, .. }| {
             grid.lose_registry();
-            while rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), false).await.is_err() {
+            while rebuild(
+                process.platform(),
+                grid.registry.connect(process),
+                grid.nodes(),
+                false,
+                Program::default().trial(),
+            )
+            .await
+            .is_err()
+            {
                 sleep(Duration::from_millis(100)).await;
             }
             Ok(())
@@ -101,7 +110,15 @@ impl SimGrid {
         self.begin_rebuild_into(self.grid().registry.clone(), true)
     }
 
-    /// The same, into an empty registry that no coordinator uses.
+    /// A forced one, into an empty registry, by the release before the trial.
+    pub fn begin_rebuild_by_the_old_release(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin("operator", |User { grid, process, .. }| async move {
+            let registry = grid.stray_registry(Registers::new()).connect(&process);
+            rebuild(process.platform(), registry, grid.nodes(), true, Program::default()).await
+        })
+    }
+
+    /// One attempt, into an empty registry that no coordinator uses.
     pub fn begin_rebuild_elsewhere(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin_rebuild_into(self.act(|grid| grid.stray_registry(Registers::new())), false)
     }
@@ -112,7 +129,8 @@ impl SimGrid {
         force: bool,
     ) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin("operator", |User { grid, process, .. }| async move {
-            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force).await
+            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force, Program::default().trial())
+                .await
         })
     }
 
@@ -184,6 +202,11 @@ impl SimGrid {
     #[track_caller]
     pub fn heal_from(&self, off_site: &OffSite, root: &Root) -> gridvault_block::Receipt {
         self.with(async |user| off_site.heal(user, root).await)
+    }
+
+    /// Installs the trial release, or the one before it. Those that are running are restarted.
+    pub fn install_release(&self, machines: &[String], is_new: bool) {
+        self.act(|grid| machines.iter().for_each(|name| grid.install_release(name, is_new)));
     }
 
     pub fn revive(&self, machines: &[String]) {

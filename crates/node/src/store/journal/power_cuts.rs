@@ -160,7 +160,10 @@ async fn commit_all(seed: u64, job_time: Duration, limits: Limits) -> Vec<(Image
     let (disk, tasks) = (Memory { job_time, ..Memory::default() }, Tasks::new(OsHost::current()));
     disk.state.lock().dice = seed;
     crate::init_disk(disk.files(), DiskId(1), || Ok(())).unwrap();
-    let (store, _) = Store::open(&tasks, Arc::new(disk.clone()), None, limits, Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, Arc::new(disk.clone()), None, limits, Arc::default(), None, Default::default())
+            .await
+            .unwrap();
     for commit in 0..COMMITS {
         let (name, mut edits) = (container(commit), Edit::replace(FileName::Map, vec![commit as u8 + 1]));
         let offset = store.volume.length(name).unwrap_or(0);

@@ -124,7 +124,10 @@ impl Disk for Gated {
 async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_removed_file_back() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(disk_in(&folder), Mutex::default()));
-    let (store, _) = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None, Default::default())
+            .await
+            .unwrap();
     let commit = |name| store.commit_batch(Edit::replace(name, "abc"), None, gridvault_api::Pace::Prompt);
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
@@ -189,7 +192,8 @@ fn a_commit_of_many_frames_is_replayed_whole_or_not_at_all() {
 async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = disk_in(&folder);
-    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None, Default::default()).await.unwrap();
     store.commit_batch(Edit::replace(CONTAINER, "a long old file"), None, gridvault_api::Pace::Prompt).await.unwrap();
     let draft = store.draft();
     store.volume.write(draft, 0, b"new").unwrap();
@@ -210,7 +214,8 @@ fn disk_in(folder: &tempfile::TempDir) -> Arc<OsDisk> {
 /// A store on which every append to an existing file waits in memory.
 async fn store_with_tails(folder: &tempfile::TempDir, tasks: &Tasks) -> Arc<Store> {
     let limits = Limits { segment_bytes: 1 << 20, ..Limits::default() };
-    let store = Store::open(tasks, disk_in(folder), None, limits, Arc::default(), None).await.unwrap().0;
+    let store =
+        Store::open(tasks, disk_in(folder), None, limits, Arc::default(), None, Default::default()).await.unwrap().0;
     for (offset, bytes) in [(0, "abc"), (3, "def"), (6, "ghi")] {
         store
             .commit_batch(
@@ -277,7 +282,8 @@ async fn a_disk_of_the_previous_format_keeps_its_id_and_gets_an_overflow() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = OsDisk::open(folder.path()).unwrap();
     disk.files().write("identity", 0, &gridvault_protocol::frame::encode_twice(&(5u32, 77u64))).unwrap();
-    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None, Default::default()).await.unwrap();
     assert_eq!(store.id.0, 77);
     assert!(overflow::capacity(&store.volume) > 0);
 }
@@ -326,7 +332,8 @@ async fn a_new_id_that_is_only_in_the_overflow_counts_from_the_next_mount() {
     saved.save(&volume).unwrap();
     drop(volume);
     let disk = OsDisk::open(folder.path()).unwrap();
-    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None, Default::default()).await.unwrap();
     assert_eq!(store.id.0, 78);
 }
 
@@ -355,7 +362,10 @@ fn ballast_does_not_make_up_for_a_lack_of_inodes() {
 async fn a_disk_stays_stalled_when_those_who_wait_for_its_commit_give_up() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(disk_in(&folder), Mutex::default()));
-    let (store, _) = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None).await.unwrap();
+    let (store, _) =
+        Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None, Default::default())
+            .await
+            .unwrap();
     let (place, job) = oneshot::channel();
     *disk.1.lock() = Some(place);
     assert!(store.commit(Edit::replace(FileName::Map, "abc")).now_or_never().is_none());

@@ -1,0 +1,59 @@
+//! R26: an operator who rolls machines forward and back at any moment, even once the upgrade is finished.
+
+use std::time::Duration;
+
+use gridvault_api::{AdminCommand, Level};
+use tokio::time::{sleep, timeout};
+
+use super::Nemesis;
+use crate::{Check, user::User};
+
+const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::TRIAL };
+
+impl Nemesis {
+    pub(super) async fn roll_some(&self) {
+        let (dice, is_new) = (self.dice(), self.dice().chance(0.65));
+        self.roll(dice.several(dice.scale(1..=16) as usize, self.grid.machines()), is_new).await;
+    }
+
+    /// Rolls all machines forward, and then keeps trying to finish, whatever has been rolled back meanwhile.
+    pub(super) async fn finish_upgrade(&self) {
+        self.grid.releases.lock().is_finishing = true;
+        let finishing = async {
+            loop {
+                self.roll(self.grid.machines(), true).await;
+                let give = |command| timeout(Duration::from_secs(5), self.operator.client.execute(command));
+                let finished = give(FINISH).await;
+                // The new level's feature comes as soon as it can, and too soon.
+                drop(give(AdminCommand::Trial).await);
+                if let Ok(Ok(_)) = finished {
+                    return self.grid.world.mark("an upgrade that is finished among faults");
+                }
+                sleep(self.dice().millis(64..=2_000)).await;
+            }
+        };
+        self.calm.run_until_cancelled(finishing).await;
+    }
+
+    async fn roll(&self, machines: Vec<String>, is_new: bool) {
+        let gap_ms = self.dice().scale(1..=1_000);
+        for name in machines {
+            if self.spent.is_cancelled() {
+                return;
+            }
+            self.grid.install_release(&name, is_new);
+            sleep(self.dice().millis(1..=gap_ms)).await;
+        }
+    }
+}
+
+/// After the random run, a grid whose upgrade nobody has tried to finish stays mixed, or goes back. Any other goes forward.
+pub async fn end_upgrade(user: &User) -> Check {
+    let grid = &user.grid;
+    let is_finishing = grid.releases.lock().is_finishing;
+    if is_finishing || grid.world.dice.chance(0.5) {
+        grid.machines().iter().for_each(|name| grid.install_release(name, is_finishing));
+        grid.calm();
+    }
+    user.wait_until_settled().await.map(drop)
+}
