@@ -295,6 +295,7 @@ impl Node {
             slow_folders: peers.iter().filter(|it| it.store.is_found_slow()).map(|it| it.store.disk.label()).collect(),
             kept_files: peers.iter().flat_map(|peer| peer.store.kept_files()).collect(),
             leading: self.leaders.reports(),
+            unclosable: self.leaders.unclosable(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweeper.is_due()),

@@ -37,6 +37,8 @@ pub struct NodeReport {
     /// See [`gridvault_api::NodeStatus::kept_files`].
     pub kept_files: Vec<String>,
     pub leading: Vec<ChainReport>,
+    /// Terms that are being handed over, and had broken before that. Only a rescue can end them.
+    pub unclosable: Vec<(Prefix, Term)>,
     /// The epoch of the oldest receipt that a running backup has recently reported through this node's gateway.
     pub oldest_receipt: Option<Epoch>,
     /// The name of the coordinator that has recently probed the node.
@@ -121,6 +123,7 @@ impl NodeReport {
         };
         (&self.info, self.map, self.leading.len()) != (&before.info, before.map, before.leading.len())
             || self.governance != before.governance
+            || self.unclosable != before.unclosable
             || self.pinged != before.pinged
             || self.unnoted != before.unnoted
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))

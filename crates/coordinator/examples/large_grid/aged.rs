@@ -91,6 +91,7 @@ pub fn node(number: u64, disks: u64) -> NodeReport {
     let (map, leading, oldest_receipt, coordinator, sweep_due, usage, served) = Default::default();
     let disks = (0..disks).map(disk).collect();
     NodeReport {
+        unclosable: Vec::new(),
         program: Default::default(),
         info,
         map,

@@ -131,7 +131,12 @@ impl Failover {
         cause.hung =
             cause.slow.iter().copied().filter(|at| health_view.blocked_for(supernode, *at) >= hung_after).collect();
         let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
-        let broken = broken || predecessor.is_some_and(|before| !placement::may_close(health_view, &before));
+        let has_stopped = |before: &Supernode| {
+            let report = grid.watch.reports.get(&before.leading_slot().owner.node);
+            report.is_some_and(|report| report.unclosable.contains(&(before.prefix, before.term)))
+        };
+        let broken =
+            broken || predecessor.is_some_and(|it| has_stopped(&it) || !placement::may_close(health_view, &it));
         let layout = layout.get_or_init(|| Layout::new(map, health_view));
         let next = placement::successor(map, health_view, layout, supernode, &cause);
         // Nodes that are missed together are not found down at the same instant.

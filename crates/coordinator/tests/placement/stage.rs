@@ -205,6 +205,7 @@ impl Script {
             led.map(|supernode| lead(map, supernode))
         });
         NodeReport {
+            unclosable: Vec::new(),
             program: Default::default(),
             info: NodeInfo {
                 name: text(name),

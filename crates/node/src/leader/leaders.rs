@@ -92,6 +92,13 @@ impl Leaders {
         own.map_or(0.0, |node| map.shares_led_by(node))
     }
 
+    /// See [`gridvault_protocol::report::NodeReport::unclosable`].
+    pub fn unclosable(&self) -> Vec<(Prefix, map::Term)> {
+        let closing = self.closing.lock();
+        let stopped = closing.iter().filter(|leader| *leader.cannot_close.lock());
+        stopped.map(|leader| (leader.chain.supernode.prefix, leader.chain.supernode.term)).collect()
+    }
+
     pub fn reports(&self) -> Vec<ChainReport> {
         let leaders: Vec<_> = self.active.lock().values().cloned().collect();
         leaders.iter().map(|leader| leader.report()).collect()

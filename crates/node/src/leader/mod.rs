@@ -100,6 +100,8 @@ pub struct Leader {
     contents: Mutex<Option<(Position, Contents)>>,
     /// See [`ChainReport::retained`].
     pub(crate) retained: Mutex<Epoch>,
+    /// The sequencer has stopped, and so will write no closing batch.
+    cannot_close: Mutex<bool>,
     /// The loops of the sequencer, the reconciler and the collector, which all end with the term.
     tasks: Tasks,
 
@@ -133,6 +135,7 @@ impl Leader {
             told: Mutex::default(),
             contents: Mutex::default(),
             retained: Mutex::default(),
+            cannot_close: Mutex::default(),
             tasks,
             host: node.host.clone(),
             map: node.map.clone(),
@@ -160,8 +163,9 @@ impl Leader {
             tracing::debug!(?prefix, %term, "the term is open");
             self.sequencer.run(state, queue, || self.reconciler.wake()).await
         };
-        let Err(fault) = lead.await;
-        self.chain.peers.mark_broken(&fault);
+        let ended = lead.await;
+        *self.cannot_close.lock() = ended.is_err();
+        self.chain.peers.mark_broken(&ended.err().unwrap_or(Fault::Fenced));
     }
 
     async fn reconcile(self: Arc<Self>) {

@@ -8,7 +8,6 @@
 
 use std::{
     collections::BTreeSet,
-    convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -160,13 +159,13 @@ impl Sequencer {
         self.closing.send_replace(Some(position));
     }
 
-    /// Commits one batch after another, starting from `state`, until the term ends or breaks.
+    /// Commits one batch after another, starting from `state`, until the term is handed over, or fails.
     pub async fn run(
         &self,
         mut state: Arc<State>,
         mut queue: Receiver,
         on_checkpoint_overdue: impl Fn(),
-    ) -> Result<Infallible, Fault> {
+    ) -> Result<(), Fault> {
         let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         let mut backlog = Backlog::default();
         // Only the next batch shows the peers that a root was acknowledged. Until then its key cannot be looked up
@@ -184,7 +183,7 @@ impl Sequencer {
                 drop(queue);
                 self.chain.peers.close(Link { position, previous: state.position }).await;
                 gridvault_protocol::mark("a term that is handed over");
-                return Err(Fault::Fenced);
+                return Ok(());
             }
             let first = tokio::select! {
                 biased;

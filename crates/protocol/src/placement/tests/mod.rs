@@ -39,6 +39,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         timing: Default::default(),
     };
     NodeReport {
+        unclosable: Vec::new(),
         program: Default::default(),
         info: NodeInfo { host: name.clone(), rack: format!("r{rack}"), name, peer_endpoint, gateway_endpoint },
         map: None,
