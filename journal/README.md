@@ -89,6 +89,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 2250 [The map gets a plain layout](2250-the-map-gets-a-plain-layout.md)
 - 3400 [The log holds decisions, and not requests](3400-the-log-holds-decisions.md)
 - 3401 [Old formats leave the disks by a checkpoint, and not at the mount](3401-old-formats-leave-by-a-checkpoint.md)
+- 4250 [A grid has one level, and writes nothing else](4250-one-level-in-the-map.md)
+- 4251 [The trial release is a value, and not a build](4251-the-trial-release-is-a-value.md)
 - 3402 [A root stores its series](3402-a-root-stores-its-series.md)
 
 ## Garbage collection, repair and expansion

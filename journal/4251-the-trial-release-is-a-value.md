@@ -1,0 +1,31 @@
+# The trial release is a value, and not a build
+
+An upgrade cannot be tested without a second release, and there is none yet.
+
+| Option | For | Against |
+|---|---|---|
+| A cargo feature, built twice | The old program really lacks the code | Every crate from `api` up is built again, which is nearly all of CI's build. The simulator links one build, and could mix nothing. |
+| A patch that a test applies | Nothing ships | The same, and it rots |
+| A value, honoured only with debug assertions | Users cannot reach it | The shipped program is not the tested one, and the drill could not use it |
+| A value in every build | One program. A simulated machine gets it as any other setting. | About 100 lines ship, and the old program can decode what it should not |
+
+The last was built. `Program::trial()` speaks 12 and 255. A daemon runs it only if `GRIDVAULT_TRIAL_RELEASE` is exactly
+`throwaway-grid`, warns of that, and refuses any other value. Even then a grid is bound only by `upgrade --finish`, with the
+variable on every daemon, or by being formed so. The number 255 keeps a real level 13 from ever misreading such a grid.
+
+| It changes | How |
+|---|---|
+| A message | `TrialWriteRoot` replaces `WriteRoot` |
+| A record | `TrialRoot` replaces `Root`, so a misread log would lose backups |
+| A rule | Tokens get even numbers, which a listing shows |
+| The map | A counter between the level and the other fields |
+| A file | Checkpoints store containers as `TrialContainer` |
+| A feature | The command `trial`. Its audit event is new to maps and logs alike. |
+
+The feature found a gap in the plan. A gateway can have the raised map before a leader's log has taken the level, and would have
+had the new event stored under the old one. So a record knows its level, and the sequencer holds it back.
+
+**The price:** a test in which the old program merely goes on working proves little, since that program is the same code. So
+the tests look at what is written. The simulator fails a run in which a request of the new level is sent before the raise, or a
+record of it reaches a disk that does not bear it. The test on real processes reads a disk of the new release half way. That
+level 12 itself stays what it is, is the job of the golden bytes.
