@@ -154,7 +154,7 @@ impl Machine {
         let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host: host_name, rack: String::new() };
         let config = NodeConfig {
             info,
-program: Default::default(),
+            program: Default::default(),
             coordinators: vec![COORDINATOR.into()],
             disk_capacity_bytes: None,
             limits: Default::default(),
@@ -188,7 +188,13 @@ program: Default::default(),
 pub type Image = Vec<(String, Vec<u8>)>;
 
 pub fn start_coordinator(process: &Arc<Process>, registry: &Arc<SimRegistry>, settings: Settings, tap: Tap) {
-    let config = CoordinatorConfig { name: COORDINATOR.into(), program: Default::default(), form_at: 12, salt: Default::default(), settings };
+    let config = CoordinatorConfig {
+        name: COORDINATOR.into(),
+        program: Default::default(),
+        form_at: 12,
+        salt: Default::default(),
+        settings,
+    };
     process.world.wires.listen(process, Coordinator::start(config, tapped(process, tap), registry.connect(process)));
 }
 
