@@ -388,3 +388,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 | collection | garbage collection | roll call; census | status poll; fragment count |
 - 4041 [The night after the first changes to disks, batches and slow nodes](4041-the-night-after-the-first-changes.md)
 - 4160 [The night on separate machines](4160-the-night-on-separate-machines.md)
+- 4191 [One stream waited for its writes](4191-one-stream-waited-for-its-writes.md)

@@ -39,7 +39,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// The pause when the grid is full. Space is not freed quickly, and each attempt sends the blocks again.
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A grid that has taken this long over a call may have no room, so even small writes wait for their turn here.
-const BUSY_AFTER: Duration = Duration::from_millis(250);
+pub(crate) const BUSY_AFTER: Duration = Duration::from_millis(250);
 /// The same for reads. A small one holds little at the gateway, and may well wait there for a moment.
 const SLOW_READ: Duration = Duration::from_secs(2);
 /// The backoff after `Overloaded` is long. Thousands of immediate retries would leave the gateway no time for its work.

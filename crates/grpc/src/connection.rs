@@ -23,6 +23,7 @@ use tonic::body::Body;
 
 use crate::{
     CALLS_HEADER, ClientCredentials, DOMAIN_HEADER, GRID_HEADER, Traffic,
+    bulk::InPieces,
     congestion::Congestion,
     cork::Corked,
     errors::{describe, from_status, unreachable},
@@ -143,6 +144,9 @@ impl tower::Service<Request<Body>> for Connection {
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        if let Some(write) = request.extensions_mut().remove::<InPieces>() {
+            *request.body_mut() = write.into_body();
+        }
         request.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         request.headers_mut().extend(self.domain.map(|domain| (DOMAIN_HEADER, domain.0.into())));
         let (reply, traffic) = (self.sender.send_request(request), self.traffic.clone());

@@ -5,6 +5,7 @@
 
 mod admission;
 mod backlog;
+mod bulk;
 mod codec;
 mod config;
 mod congestion;

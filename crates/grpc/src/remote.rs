@@ -18,12 +18,14 @@ use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ClientCredentials, MAX_REPLY_BYTES, Traffic,
+    bulk::{self, InPieces},
     connection::Connection,
     convert::{Wire, from_document, to_document},
-    errors::from_status,
+    errors::{from_status, unreachable},
     postponing::Postponing,
     proto::{self, blocks_client::BlocksClient, operator_client::OperatorClient, postpone_request::Span},
 };
@@ -104,16 +106,15 @@ impl Remote {
             }
             attempt.clone()
         };
-        let connect = || {
-            Connection::open(
-                &self.endpoint,
-                self.origin.clone(),
-                &self.credentials,
-                self.traffic.clone(),
-                &self.congested_bytes,
-            )
-        };
-        attempt.get_or_init(connect).await.clone()
+        attempt.get_or_init(|| self.open()).await.clone()
+    }
+
+    async fn open(&self) -> Result<Connection> {
+        let (endpoint, origin, credentials) = (self.endpoint.clone(), self.origin.clone(), self.credentials.clone());
+        let (traffic, congested_bytes) = (self.traffic.clone(), self.congested_bytes.clone());
+        let opening = async move { Connection::open(&endpoint, origin, &credentials, traffic, &congested_bytes).await };
+        let Some(runtime) = bulk::runtime_for(&self.traffic) else { return opening.await };
+        AbortOnDropHandle::new(runtime.spawn(opening)).await.map_err(|ended| unreachable(&self.endpoint, ended))?
     }
 
     async fn blocks(&self) -> Result<BlocksClient<Connection>> {
@@ -168,7 +169,10 @@ impl BlockApi for Remote {
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
-        let request = proto::WriteRequest { blocks: blocks.encode(), bulk: pace == Pace::Bulk };
+        let mut request = tonic::Request::new(proto::WriteRequest::default());
+        request
+            .extensions_mut()
+            .insert(InPieces(proto::WriteRequest { blocks: blocks.encode(), bulk: pace == Pace::Bulk }));
         Wire::decode(self.reply(self.blocks().await?.write(request).await)?.receipts)
     }
 

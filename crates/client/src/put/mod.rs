@@ -230,6 +230,8 @@ async fn back_up(
 ) -> Result<Root> {
     let (Backup { session, key, salt, options, .. }, is_small) = (backup, first.is_small_stream());
     let upload = &Upload::new(session, salt, options.progress.clone(), pace_of(is_small)).await?;
+    // Only a file is read faster than the window lets it be written.
+    reread.inspect(|_| upload.writer.allow_extra_memory());
     let keeper = &Keeper::new(backup, upload, options.is_resumable && options.heal.is_none() && !is_small);
     let watcher = |block, origin| keeper.watch(block, origin);
     let storing = async {

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -16,7 +16,10 @@ use gridvault_api::{
 };
 use gridvault_block::{Address, Compressed, ContentHash, Home, Receipt};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use super::{
     receipt_table::{BlockRef, ReceiptTable, unknown},
@@ -28,7 +31,7 @@ use crate::{
     pacing::{CALLS_AT_ONCE, Pacing},
     progress::Counter,
     sealer::Payload,
-    session::{MAX_TRIES, Session},
+    session::{BUSY_AFTER, MAX_TRIES, Session},
 };
 
 /// The data in one job of compression.
@@ -89,6 +92,10 @@ pub(crate) struct Writer<'a> {
     progress: Arc<Progress>,
     pace: Pace,
     compressed_memory: Semaphore,
+    /// More of that memory, for which a write gives its share of the window back. It is used only while the grid `is_quick`: one
+    /// that is busy has enough writes waiting.
+    extra_memory: Semaphore,
+    is_quick: AtomicBool,
     /// The turns that writes of leaves take while their size is limited by the link.
     link_turns: Semaphore,
     data_in_a_write: AtomicU64,
@@ -105,12 +112,20 @@ impl<'a> Writer<'a> {
             progress,
             pace,
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
+            extra_memory: Semaphore::new(0),
+            is_quick: false.into(),
             link_turns: Semaphore::new(CALLS_AT_ONCE),
             data_in_a_write: AtomicU64::new(session.client.options.write_bytes as u64),
             written_bytes: Counter::default(),
             shortcuts: Shortcuts::default(),
             watched: Arc::default(),
         }
+    }
+
+    /// Lets a quick grid have another window's worth of compressed blocks in flight. With the window alone, a fast source waits for
+    /// the answers to four writes.
+    pub fn allow_extra_memory(&self) {
+        self.extra_memory.add_permits(self.session.client.options.window_bytes / PERMIT_BYTES);
     }
 
     /// How much data fills about two thirds of a write, if it compresses as the last leaves did.
@@ -147,21 +162,30 @@ impl<'a> Writer<'a> {
         let room = room_in_a_write(self.session.client.options);
         // If they compress less than the last did, it is only the window that bounds the rest.
         let expected_bytes = uncompressed_bytes.min(uncompressed_bytes * room / self.data_in_a_write().max(1));
-        let _memory = self.compressed_memory.acquire_many((expected_bytes as usize / PERMIT_BYTES) as u32).await;
+        let memory = self.compressed_memory.acquire_many((expected_bytes as usize / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = split_evenly(leaves, JOB_BYTES, |leaf| leaf.payload.held_bytes()).into_iter();
         let compress =
             |leaves: Vec<NewLeaf>| host.compute(move || Vec::from_iter(leaves.into_iter().map(compress_leaf)));
         let compressed = join_all(jobs.map(compress)).await;
-        let (mut blocks, _shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
+        let (blocks, shares): (Vec<_>, Vec<_>) = compressed.into_iter().flatten().unzip();
         let compressed_bytes: usize = blocks.iter().map(|block| block.0.compressed.bytes.len()).sum();
         self.data_in_a_write.store(room * uncompressed_bytes / compressed_bytes.max(1) as u64, Relaxed);
+        let permits = compressed_bytes.div_ceil(PERMIT_BYTES) as u32;
+        let extra = self.extra_memory.try_acquire_many(permits).ok().filter(|_| self.is_quick.load(Relaxed));
+        let (_held, began) = (extra.ok_or((memory, shares)), Instant::now());
+        self.write_with_bases(blocks, &bases).await?;
+        self.is_quick.store(began.elapsed() < BUSY_AFTER, Relaxed);
+        Ok(())
+    }
+
+    async fn write_with_bases(&self, mut blocks: Vec<Outgoing>, bases: &[Vec<BlockRef>]) -> Result<()> {
         if bases.iter().all(Vec::is_empty) {
             return self.write_blocks(blocks).await;
         }
         for _ in 0..MAX_TRIES {
             self.query(unknown(bases.iter().flatten())).await?;
-            for (Outgoing(block), bases) in blocks.iter_mut().zip(&bases) {
+            for (Outgoing(block), bases) in blocks.iter_mut().zip(bases) {
                 let receipts = bases.iter().map(|base| base.state().receipt());
                 block.children = receipts.collect::<Option<_>>().ok_or(Error::EXPIRED)?;
             }

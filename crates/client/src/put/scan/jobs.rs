@@ -50,7 +50,7 @@ pub(crate) fn leaves<'a>(
             let (finish, finished) = completion();
             match reads_ahead {
                 true => pipeline.read_and_join(number, fetch, finish),
-                false => pipeline.join(number, Job { fetch, guesses: Guesses::default(), finish }),
+                false => pipeline.join(number, Job { fetch, guesses: None, finish }),
             }
             Some((finished, (pipeline, number + 1, None, source)))
         });
@@ -90,7 +90,7 @@ impl JobQueue {
 
 struct Job {
     fetch: Fetch,
-    guesses: Guesses,
+    guesses: Option<Guesses>,
     finish: Completion<Result<Vec<Leaf>>>,
 }
 
@@ -108,7 +108,7 @@ impl Pipeline {
             let portion = fetch();
             let is_early = !pipeline.queue.lock().is_turn_of(number);
             let guesses = portion.as_ref().ok().filter(|_| is_early).map(|portion| pipeline.scanner.guess(portion));
-            let job = Job { fetch: Box::new(|| portion), guesses: guesses.unwrap_or_default(), finish };
+            let job = Job { fetch: Box::new(|| portion), guesses, finish };
             if let Some((job, chunker)) = pipeline.change(|queue| drop(queue.waiting.insert(number, job))) {
                 pipeline.take(job, chunker);
             }
@@ -130,15 +130,29 @@ impl Pipeline {
     }
 
     /// Runs a job whose turn has come: chunks its portion, passes the chunker on, and then hashes the leaves.
-    fn take(self: &Arc<Self>, Job { fetch, guesses, finish }: Job, mut chunker: Chunker) {
+    fn take(self: &Arc<Self>, job: Job, mut chunker: Chunker) {
+        let Some(naming) = self.cut(job, &mut chunker) else { return };
+        let mut next = self.change(|queue| queue.idle = Some(chunker));
+        // A job that has guessed its cuts needs less time for its turn than a thread takes to wake, so it gets that here.
+        while let Some((job, mut chunker)) = next.take_if(|(job, _)| job.guesses.is_some()) {
+            let Some(naming) = self.cut(job, &mut chunker) else { break };
+            self.host.compute_boxed(Box::new(naming));
+            next = self.change(|queue| queue.idle = Some(chunker));
+        }
+        self.start(next);
+        naming();
+    }
+
+    /// Returns the rest of the job, unless the backup has ended.
+    fn cut(self: &Arc<Self>, job: Job, chunker: &mut Chunker) -> Option<impl FnOnce() + Send + use<>> {
+        let (Job { fetch, guesses, finish }, pipeline) = (job, self.clone());
         if !finish.is_awaited() {
-            return;
+            return None;
         }
         let cut = fetch().map(|portion| match self.has_ended.fetch_or(portion.is_last, Relaxed) {
             true => Vec::new(),
-            false => self.scanner.cut(&mut chunker, portion, &guesses),
+            false => self.scanner.cut(chunker, portion, &guesses.unwrap_or_default()),
         });
-        self.start(self.change(|queue| queue.idle = Some(chunker)));
-        finish.send(cut.map(|cut| self.scanner.name(cut)));
+        Some(move || finish.send(cut.map(|cut| pipeline.scanner.name(cut))))
     }
 }
