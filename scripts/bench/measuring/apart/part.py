@@ -30,8 +30,9 @@ from .layout import Layout
 
 # With two, the night's backup expires one.
 VERSIONS_OF_A_SMALL_CLIENT = 2
-# From when the daemons are told to stop until they start again.
-RESTART_SECONDS = 5
+# After the coordinator, which would otherwise end every term.
+NODES_STOP_SECONDS = 2
+RESTART_SECONDS = 6
 # The least notice of a night, for its clients to start.
 NOTICE_SECONDS = 3
 FIXED_WORK = "bench stream --seed 1 --size 512MiB"
@@ -124,7 +125,9 @@ class Part:
         grid = self.grid
         self.keep_off_the_spare_core()
         sleep_until(at)
-        grid.end(signal.SIGTERM, "coordinator", "node")
+        grid.end(signal.SIGTERM, "coordinator")
+        sleep_until(at + NODES_STOP_SECONDS)
+        grid.end(signal.SIGTERM, "node")
         grid.env |= self.stage.disks.env
         sleep_until(at + RESTART_SECONDS)
         with self.phase("restart on hard disks", at + RESTART_SECONDS, self.is_head):
