@@ -291,6 +291,8 @@ pub struct GridInfo {
     pub gateways: Vec<String>,
     /// The gateways whose machines are far too slow. A client that is at one of them should move, if it can.
     pub slow_gateways: Vec<String>,
+    /// This gateway, as those lists would have it. A client may have reached it by another name.
+    pub gateway: String,
 }
 
 impl GridInfo {

@@ -30,8 +30,9 @@ const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
-/// The first candidate that answers, with its place in the queue. `None` if none answers or fails in time.
-type Search = BoxFuture<'static, Option<api::Result<(usize, Arc<dyn Gateway>)>>>;
+/// The first candidate that answers, with its place in the queue and its advertised endpoint.
+/// `None` if none answers or fails in time.
+type Search = BoxFuture<'static, Option<api::Result<(usize, Arc<dyn Gateway>, String)>>>;
 
 pub(crate) struct Gateways {
     host: Arc<dyn Host>,
@@ -56,6 +57,8 @@ struct State {
     queue: VecDeque<String>,
     /// The connection to the front gateway. No others are kept, since one process may hold thousands of clients.
     connection: Option<Arc<dyn Gateway>>,
+    /// What the grid calls the front gateway, once that has told. The queue may have any name that leads to it.
+    advertised: Option<String>,
     turn: Turn,
     /// The client has just moved to the front gateway, and does not know yet whether it is alive.
     untried: bool,
@@ -82,7 +85,7 @@ impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
         (self.connection, self.expired_at, self.search, self.untried) = (None, None, None, true);
-        self.next_check = None;
+        (self.advertised, self.next_check) = (None, None);
         self.faults.iter_mut().for_each(|(_, when)| *when = None);
     }
 }
@@ -143,9 +146,9 @@ impl Gateways {
         let mut state = self.state.lock();
         if state.turn == turn && std::mem::take(&mut state.untried) {
             match first {
-                Some(Ok((place, gateway))) => {
+                Some(Ok((place, gateway, advertised))) => {
                     state.queue.rotate_left(place);
-                    (state.connection, state.unanswered) = (Some(gateway), 0);
+                    (state.connection, state.advertised, state.unanswered) = (Some(gateway), Some(advertised), 0);
                 }
                 Some(Err(api::Error::Unavailable(_))) => {
                     let tried = state.queue.len().min(TRIED_AT_ONCE);
@@ -165,10 +168,11 @@ impl Gateways {
                     sleep(HEAD_START * place as u32).await;
                 }
                 let gateway = connect(&endpoint)?;
-                if gateway.hello().await?.slow_gateways.contains(&endpoint) {
+                let info = gateway.hello().await?;
+                if info.slow_gateways.contains(&info.gateway) {
                     sleep(HEAD_START * TRIED_AT_ONCE as u32).await;
                 }
-                Ok((place, gateway))
+                Ok((place, gateway, info.gateway))
             })
         });
         let first = select_ok(greetings).map(|first| first.map(|(found, _)| found));
@@ -237,12 +241,22 @@ impl Gateways {
         }
     }
 
+    /// Asks a gateway for the grid's state, and notes what the grid calls it.
+    pub async fn greet(&self, gateway: Arc<dyn Gateway>) -> api::Result<api::GridInfo> {
+        let info = gateway.hello().await?;
+        let mut state = self.state.lock();
+        if state.connection.as_ref().is_some_and(|front| Arc::ptr_eq(front, &gateway)) {
+            state.advertised = Some(info.gateway.clone());
+        }
+        Ok(info)
+    }
+
     /// Leaves the gateway in use if the grid has called it `slow`, and some other is known that is not.
     pub fn avoid(&self, slow: &[String]) {
         let mut state = self.state.lock();
-        let is_at_one = state.queue.front().is_some_and(|front| slow.contains(front));
-        if let Some(place) = state.queue.iter().position(|it| is_at_one && !slow.contains(it)) {
-            state.queue.rotate_left(place);
+        let is_at_one = state.queue.front().into_iter().chain(&state.advertised).any(|it| slow.contains(it));
+        if let Some(behind) = state.queue.iter().skip(1).position(|it| is_at_one && !slow.contains(it)) {
+            state.queue.rotate_left(1 + behind);
             state.fled = Some(state.turn);
             state.next_turn();
         }

@@ -361,8 +361,8 @@ impl Session {
     }
 
     pub async fn grid_info(&self) -> Result<GridInfo> {
-        let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
+        let grid_info = self.call(|gateway| gateways.greet(gateway)).await?;
         gateways.saw_epoch(grid_info.epoch);
         gateways.set_salts(grid_info.salts().collect());
         gateways.set_faults(Faults {

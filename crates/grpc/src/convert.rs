@@ -229,6 +229,7 @@ impl Wire for GridInfo {
             epoch: self.epoch.0,
             gateways: self.gateways,
             slow_gateways: self.slow_gateways,
+            gateway: self.gateway,
         }
     }
 
@@ -251,6 +252,7 @@ impl Wire for GridInfo {
             epoch: Epoch(reply.epoch),
             gateways: reply.gateways,
             slow_gateways: reply.slow_gateways,
+            gateway: reply.gateway,
         })
     }
 }

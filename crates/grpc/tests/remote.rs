@@ -123,6 +123,7 @@ impl BlockApi for Mirror {
                 loss_suspected: true,
                 lacks_lists: true,
                 slow_gateways: vec!["slow:1".into()],
+                gateway: "this:1".into(),
                 abandoned: Vec::new(),
                 down: vec![gridvault_block::Home([1, 2])..=gridvault_block::Home([3, 255])],
                 epoch: Epoch(2),

@@ -31,6 +31,7 @@ impl BlockApi for Canned {
             loss_suspected: false,
             lacks_lists: false,
             slow_gateways: Vec::new(),
+            gateway: String::new(),
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,

@@ -307,6 +307,25 @@ async fn a_backup_leaves_a_gateway_whose_receipts_are_stale() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_leaves_a_starved_gateway_that_it_knows_by_another_name() {
+    for (number, starves_after) in (0..8).flat_map(|number| [(number, 0), (number, 3)]) {
+        let (grid, data) = (Grid::default(), noise("starved", 20_000));
+        let mut starved = None;
+        grid.fail(move |state, gateway, call| {
+            if state.calls.len() < starves_after || *starved.get_or_insert_with(|| gateway.to_owned()) != gateway {
+                return Fault::None;
+            }
+            state.slow_gateways = vec![format!("{gateway}.example")];
+            Fault::DelayRequest(Duration::from_millis(if call == "hello" { 500 } else { 5000 }))
+        });
+        assert_stored_once(&grid, put(&grid.client_number(number), &data).await, &data).await;
+        let state = grid.state();
+        let (last, _) = state.writes.last().unwrap();
+        assert_ne!(state.slow_gateways, [format!("{last}.example")], "client {number}, after {starves_after} calls");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_waits_for_one_dead_gateway_at_most() {
     for survivor in ["a", "b", "c"] {
         let grid = Grid::default();

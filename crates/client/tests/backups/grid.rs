@@ -45,6 +45,8 @@ pub struct State {
     pub asked: Vec<Address>,
     pub is_grouped: bool,
     pub requires_secret: bool,
+    /// By their advertised endpoints, such as `a.example`, which are not those of a client's configuration.
+    pub slow_gateways: Vec<String>,
     /// Announcements are answered as stalled for the homes before this one.
     pub stalled_below: Home,
     /// No write gets a turn.
@@ -261,7 +263,8 @@ impl BlockApi for Door {
                 placement,
                 loss_suspected: state.tells_of_a_loss,
                 lacks_lists: false,
-                slow_gateways: Vec::new(),
+                slow_gateways: state.slow_gateways.clone(),
+                gateway: format!("{}.example", self.name),
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: state.epoch,

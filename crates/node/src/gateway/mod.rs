@@ -95,6 +95,8 @@ use crate::{
 /// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
 pub struct Gateway {
     host: Arc<dyn Host>,
+    /// As the node advertises it.
+    endpoint: Arc<str>,
     router: Router,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
@@ -117,6 +119,7 @@ impl Gateway {
     pub fn new(node: &Node, grant: Grant, token_key: Option<TokenKey>) -> Self {
         Self {
             host: node.host.clone(),
+            endpoint: node.config.info.gateway_endpoint.as_str().into(),
             router: Router {
                 map: node.map.clone(),
                 coordinators: node.coordinators.clone(),
@@ -302,6 +305,7 @@ impl BlockApi for Gateway {
             epoch: map.collection.epoch,
             gateways,
             slow_gateways,
+            gateway: self.endpoint.to_string(),
         })
     }
 

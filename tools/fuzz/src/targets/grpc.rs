@@ -187,6 +187,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 loss_suspected: false,
                 lacks_lists: false,
                 slow_gateways: Vec::new(),
+                gateway: String::new(),
                 abandoned: Vec::new(),
                 down: Vec::new(),
                 epoch: 1,

@@ -123,6 +123,7 @@ impl BlockApi for Agreeable {
             loss_suspected: false,
             lacks_lists: false,
             slow_gateways: Vec::new(),
+            gateway: String::new(),
             abandoned: Vec::new(),
             down: Vec::new(),
             epoch: Epoch::FIRST,
