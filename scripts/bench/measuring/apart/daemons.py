@@ -13,8 +13,9 @@ from pathlib import Path
 from ..grid import LocalGrid
 from .layout import Layout, Node
 
-# The default, for a node of one disk.
+# The defaults for a node, which `night` has for each disk.
 SLOTS_A_DISK = 12
+BUDGET_MIB_A_DISK = 200
 
 
 class Daemons(LocalGrid):
@@ -50,9 +51,10 @@ class Daemons(LocalGrid):
 
     def start(self, *settings: object) -> None:
         if self.me == self.layout.coordinator:
-            slots = SLOTS_A_DISK * self.layout.disks_a_node
+            slots, budget = (it * self.layout.disks_a_node for it in (SLOTS_A_DISK, BUDGET_MIB_A_DISK))
             flags = ["--listen", self.address, "--folder", self.folder / "registry", "--form-at", self.layout.nodes]
-            self.run_daemon("coordinator", "coordinator", *flags, "--slots-per-node", slots, *settings)
+            flags += ["--slots-per-node", slots, "--budget", f"{budget}MiB"]
+            self.run_daemon("coordinator", "coordinator", *flags, *settings)
         self.start_nodes(joins_later=False)
 
     def start_nodes(self, joins_later: bool) -> None:
