@@ -4,12 +4,13 @@
 //! meaning that its writer can only have had in mind, or is refused.
 
 mod exceptions;
+#[cfg(any(windows, test))]
+mod windows;
 
 use std::{
     collections::HashMap,
     fmt::Debug,
     fs,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -18,10 +19,6 @@ use std::{
 };
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
-use rustix::{
-    fs::{AtFlags, CWD, StatxFlags, makedev, statx},
-    io::Errno,
-};
 
 use crate::{Error, Result};
 
@@ -167,17 +164,28 @@ fn split_at_top<'a>(path: &'a str, top: &Path) -> Option<(&'a str, &'a str)> {
     if start.starts_with(fs::canonicalize(top).ok()?) && !path.starts_with("../") {
         return None;
     }
-    // Nor is anything outside it asked for more than the kernel knows.
-    let glimpse = |path: &Path| statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, StatxFlags::INO);
-    let identity = |path: &Path| match glimpse(path) {
-        Err(Errno::NOSYS) => fs::metadata(path).ok().map(|about| (about.dev(), about.ino())),
-        about => about.ok().map(|about| (makedev(about.stx_dev_major, about.stx_dev_minor), about.stx_ino)),
-    };
     let splits =
         path.trim_end_matches('/').match_indices('/').filter(|&(at, _)| at > 0).map(|(at, _)| path.split_at(at));
     let mut found = splits.map_while(|split| Some((identity(split.0.as_ref())?, split)));
     let top = identity(top)?;
-    found.find(|&(identity, _)| identity == top).map(|(_, split)| split)
+    found.find(|(identity, _)| *identity == top).map(|(_, split)| split)
+}
+
+/// Nothing outside the tree is asked for more than the kernel knows.
+#[cfg(target_os = "linux")]
+fn identity(path: &Path) -> Option<(u64, u64)> {
+    use std::os::unix::fs::MetadataExt;
+
+    use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+    match statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, StatxFlags::INO) {
+        Err(rustix::io::Errno::NOSYS) => fs::metadata(path).ok().map(|about| (about.dev(), about.ino())),
+        about => about.ok().map(|about| (makedev(about.stx_dev_major, about.stx_dev_minor), about.stx_ino)),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn identity(path: &Path) -> Option<PathBuf> {
+    fs::canonicalize(path).ok()
 }
 
 /// The patterns of the paths that a backup leaves out.
@@ -219,7 +227,11 @@ impl Rules {
 impl Exclusions {
     /// The patterns are as in a `.gitignore` file in `top`, so the last that matches decides.
     pub fn new(top: &Path, written: impl IntoIterator<Item = Pattern>) -> Result<Self> {
-        Self::of(written.into_iter().map(|pattern| (pattern.translate(top), pattern)))
+        #[cfg(windows)]
+        let translate = windows::translate;
+        #[cfg(not(windows))]
+        let translate = Pattern::translate;
+        Self::of(written.into_iter().map(|pattern| (translate(&pattern, top), pattern)))
     }
 
     /// Those that have these [translations](Self::translations).
@@ -299,11 +311,7 @@ fn escape_braces(line: &str) -> String {
     while let Some(first) = rest.chars().next() {
         let length = match first {
             '\\' => 1 + rest[1..].chars().next().map_or(0, char::len_utf8),
-            // A class takes no escapes. Its first member may be a `]`.
-            '[' => {
-                let start = 1 + usize::from(rest[1..].starts_with(['!', '^']));
-                rest.match_indices(']').find(|&(at, _)| at > start).map_or(1, |(at, _)| at + 1)
-            }
+            '[' => class_length(rest),
             _ => first.len_utf8(),
         };
         escaped.extend(matches!(first, '{' | '}').then_some('\\'));
@@ -311,6 +319,12 @@ fn escape_braces(line: &str) -> String {
         rest = &rest[length..];
     }
     escaped
+}
+
+/// Of the class with which `text` begins. A class takes no escapes. Its first member may be a `]`.
+fn class_length(text: &str) -> usize {
+    let start = 1 + usize::from(text[1..].starts_with(['!', '^']));
+    text.match_indices(']').find(|&(at, _)| at > start).map_or(1, |(at, _)| at + 1)
 }
 
 #[cfg(test)]

@@ -72,6 +72,8 @@ pub(crate) struct Seen {
     pub was_read_before: bool,
     /// The previous backup's [stamp of the content](crate::stamps::of_content), if it has one.
     pub last_reading: Option<Stamp>,
+    /// A hash of the names in a directory that the plain walker has listed.
+    pub listing: Option<u64>,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.

@@ -3,6 +3,8 @@
 //! To the grid such a backup is an ordinary stream: the data of all files, and then a catalog of their names, metadata
 //! and offsets. No other crate knows about files, modes or owners.
 
+#![cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "the shared types have parts for Linux's scan"))]
+
 mod backup;
 #[cfg(target_os = "linux")]
 mod boundary;
@@ -16,6 +18,7 @@ mod content;
 mod cursor;
 mod entry;
 mod exclusions;
+mod foreign;
 mod index;
 mod inventory;
 mod items;
@@ -34,6 +37,9 @@ mod moves;
 mod names;
 mod omissions;
 mod pieces;
+#[cfg(any(test, not(target_os = "linux")))]
+#[cfg_attr(target_os = "linux", expect(dead_code, reason = "Linux runs only its tests"))]
+mod plain;
 mod predecessors;
 #[cfg(target_os = "linux")]
 mod privacy;
@@ -78,10 +84,13 @@ pub use layout::{MARK, is_directory, is_hollow};
 #[cfg(target_os = "linux")]
 use linux as system;
 pub use names::{escaped, path_bytes};
+#[cfg(not(target_os = "linux"))]
+use plain as system;
+#[cfg(not(target_os = "linux"))]
+pub use plain::{restore, to_be_deleted};
 #[cfg(target_os = "linux")]
 pub use restore::{delete::to_be_deleted, restore};
 pub use restoring::{Privileges, Progress, RestoreOptions, Restored};
-#[cfg(target_os = "linux")]
 pub use stamps::wait_for_changes;
 
 /// The source under which a mount of backups is listed, and by which a backup knows to leave it out.

@@ -4,7 +4,7 @@
 //! can name a drive, a stream or another directory.
 
 #[cfg(any(windows, test))]
-mod utf16;
+pub(crate) mod utf16;
 
 use std::{
     borrow::Cow,

@@ -2,6 +2,8 @@
 
 #[cfg(target_os = "linux")]
 mod file;
+#[cfg(any(test, not(target_os = "linux")))]
+mod plain;
 #[cfg(target_os = "linux")]
 mod second_reading;
 

@@ -84,6 +84,7 @@ pub async fn restore(
         let chosen = ranges.iter().cloned().flatten();
         let mut ways = Vec::from_iter(ranges.iter().map(|range| range.start));
         ways.dedup_by_key(|index| catalog.parent(*index));
+        let foreign = crate::foreign::drop_others(&mut catalog);
         let left_out = privileges.apply(&mut catalog, chosen.clone())?;
         ways.iter().try_for_each(|&index| check_the_way(&catalog, &target, index))?;
         target.parent().map(fs::create_dir_all).transpose()?;
@@ -96,7 +97,7 @@ pub async fn restore(
             kept_mode,
             partly_read: missing.iter().map(|lost| steps(&lost.path).collect()).collect(),
             progress,
-            problems: Mutex::default(),
+            problems: Vec::from_iter(foreign).into(),
             failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
         };

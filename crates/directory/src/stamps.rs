@@ -21,6 +21,12 @@ pub(crate) const TICK: Duration = Duration::from_millis(20);
 /// The tick on file systems that store only whole seconds.
 const COARSE_TICK: Duration = Duration::from_secs(2);
 
+/// Waits until a write is sure to change the file's times.
+#[cfg(windows)]
+pub fn wait_for_changes(file: &std::fs::File) -> std::io::Result<()> {
+    crate::plain::system::describe(file).map(|look| wait_out_ticks([look.identity]))
+}
+
 /// Takes the place of the stamp in a file that has none, and was found sound by a second reading. It is not
 /// [from a clock](is_from_a_clock), so no scan ever finds it, and the file is read again. If that reading gives the same, it
 /// too is a state that the file has had, and needs no second one.

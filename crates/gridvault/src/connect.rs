@@ -64,7 +64,10 @@ impl GridArgs {
             Some(path) => (path.clone(), ""),
             None => (
                 folders::default_local()?.join("client.toml"),
-                " (start a grid with `gridvault local up`, or name one with --config)",
+                match cfg!(windows) {
+                    true => " (put it there, or name it with --config)",
+                    false => " (start a grid with `gridvault local up`, or name one with --config)",
+                },
             ),
         };
         ClientConfig::read(&path).with_context(|| format!("cannot read {}{advice}", path.display()))

@@ -16,6 +16,10 @@ pub fn caches() -> Option<PathBuf> {
 }
 
 fn base(variable: &str, under_home: &str) -> Option<PathBuf> {
+    if cfg!(windows) {
+        // Unlike the roaming one, this folder does not take tokens to other machines.
+        return env::var_os("LOCALAPPDATA").map(PathBuf::from).filter(|folder| folder.is_absolute());
+    }
     let chosen = env::var_os(variable).map(PathBuf::from).filter(|folder| folder.is_absolute());
     chosen.or_else(|| Some(env::home_dir()?.join(under_home)))
 }

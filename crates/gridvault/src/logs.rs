@@ -32,6 +32,7 @@ impl LogArgs {
         match self.log_format {
             Format::Json => logs.json().flatten_event(true).init(),
             // systemd's journal adds the time itself.
+            #[cfg(target_os = "linux")]
             Format::Text if std::env::var("JOURNAL_STREAM").is_ok_and(|it| is_stderr(&it)) => {
                 logs.without_time().init()
             }
@@ -48,6 +49,7 @@ impl LogArgs {
 
 /// Whether `JOURNAL_STREAM`, a device and an inode, names our stderr. That it is set proves nothing, since child
 /// processes inherit it.
+#[cfg(target_os = "linux")]
 fn is_stderr(stream: &str) -> bool {
     nix::sys::stat::fstat(stderr()).is_ok_and(|own| stream == format!("{}:{}", own.st_dev, own.st_ino))
 }

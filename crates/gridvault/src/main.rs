@@ -3,22 +3,30 @@
 
 // `println!` and `eprintln!` panic if the stream is closed or full. Use `commands::console`, which does not.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
+#![cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only Linux has the daemons"))]
 
 mod allocator;
+#[cfg(target_os = "linux")]
 mod authority;
+#[cfg(target_os = "linux")]
 mod bench;
 mod cache;
 mod commands;
 mod connect;
+#[cfg(target_os = "linux")]
 mod daemon;
+#[cfg(target_os = "linux")]
 mod disk;
 mod exit;
 mod folders;
+#[cfg(target_os = "linux")]
 mod inspect;
+#[cfg(target_os = "linux")]
 mod local;
 mod logs;
 mod manual;
 mod moment;
+mod own_folder;
 mod secret;
 mod stdio;
 mod units;
@@ -52,34 +60,43 @@ enum Command {
     #[command(flatten)]
     Client(commands::Command),
     /// Run or manage a storage node
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     Node(NodeCommand),
     /// Make a disk for a storage node
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     Disk(disk::Command),
     /// Benchmark a running grid
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     Bench(bench::BenchCommand),
     /// Run a coordinator, or rebuild its registry
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     Coordinator(daemon::coordinator::Command),
     /// Run an S3 endpoint, or print credentials for one
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     S3(daemon::s3::Command),
     /// Create a grid's certificate authority, and issue credentials to its machines
+    #[cfg(target_os = "linux")]
     #[command(subcommand)]
     Authority(authority::Command),
     /// Make and manage the secret with which a client seals its backups
     #[command(subcommand)]
     Secret(secret::Command),
     /// Run a whole grid on this machine
+    #[cfg(target_os = "linux")]
     Local(local::Args),
     /// Count every block's fragments on the disks of a stopped grid, and print the result as JSON
+    #[cfg(target_os = "linux")]
     Inspect(inspect::Args),
     #[command(flatten)]
     Manual(manual::Command),
 }
 
+#[cfg(target_os = "linux")]
 #[derive(Subcommand)]
 enum NodeCommand {
     /// Run a node in the foreground
@@ -91,6 +108,7 @@ enum NodeCommand {
 impl Command {
     fn run(self, grid: &connect::GridArgs) -> anyhow::Result<()> {
         match self {
+            #[cfg(target_os = "linux")]
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
                 use commands::Command::{Backup, Get, Job, Put, Restore};
@@ -106,14 +124,22 @@ impl Command {
                     command.run(grid),
                 )
             }
+            #[cfg(target_os = "linux")]
             Self::Node(NodeCommand::Admin(admin)) => block_on(async { admin.run(&grid.client()?).await }),
+            #[cfg(target_os = "linux")]
             Self::Node(NodeCommand::Run(node)) => node.run(),
+            #[cfg(target_os = "linux")]
             Self::Disk(command) => command.run(),
+            #[cfg(target_os = "linux")]
             Self::Coordinator(command) => command.run(grid),
+            #[cfg(target_os = "linux")]
             Self::S3(command) => command.run(grid),
+            #[cfg(target_os = "linux")]
             Self::Inspect(command) => command.run(),
+            #[cfg(target_os = "linux")]
             Self::Authority(command) => command.run(),
             Self::Secret(command) => command.run(grid),
+            #[cfg(target_os = "linux")]
             Self::Local(command) => command.run(),
             Self::Manual(command) => command.run(Cli::command()),
         }
@@ -122,10 +148,15 @@ impl Command {
     /// The default log level. Daemons log what they do; other commands keep stderr for progress and errors.
     fn log_level(&self) -> &'static str {
         match self {
-            Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) | Self::Client(commands::Command::Sync(_)) => "info",
+            #[cfg(target_os = "linux")]
+            Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
+            #[cfg(target_os = "linux")]
+            Self::Client(commands::Command::Sync(_)) => "info",
             // The `s3s` library would log every 404 as an error.
+            #[cfg(target_os = "linux")]
             Self::S3(_) => "info,s3s=off",
             // The `fuser` library would warn of every request that a read-only file system has no use for.
+            #[cfg(target_os = "linux")]
             Self::Client(commands::Command::Mount(_)) => "warn,fuser=error",
             _ => "warn",
         }

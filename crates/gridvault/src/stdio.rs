@@ -4,26 +4,37 @@
 //! `std::io::stdout` takes a write that fails with `EBADF` for a success. A `put` would then store nothing, and a `get`
 //! would restore to nowhere, and both would exit 0.
 
+use std::{fs::File, io};
+#[cfg(unix)]
 use std::{
-    fs::File,
-    io,
-    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    os::fd::AsRawFd,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 /// Whether stdin and stdout, in that order, were closed when the process started.
+#[cfg(unix)]
 static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 
 pub fn stdin() -> io::Result<File> {
-    duplicate(io::stdin().as_fd(), "stdin")
+    duplicate(io::stdin(), "stdin")
 }
 
 /// Standard output, unbuffered.
 pub fn stdout() -> io::Result<File> {
-    duplicate(io::stdout().as_fd(), "stdout")
+    duplicate(io::stdout(), "stdout")
 }
 
-fn duplicate(descriptor: BorrowedFd, name: &str) -> io::Result<File> {
+#[cfg(windows)]
+fn duplicate(stream: impl std::os::windows::io::AsHandle, name: &str) -> io::Result<File> {
+    if std::os::windows::io::AsRawHandle::as_raw_handle(&stream.as_handle()).is_null() {
+        return Err(io::Error::other(format!("{name} is closed")));
+    }
+    Ok(stream.as_handle().try_clone_to_owned()?.into())
+}
+
+#[cfg(unix)]
+fn duplicate(stream: impl std::os::fd::AsFd, name: &str) -> io::Result<File> {
+    let descriptor = stream.as_fd();
     if WAS_CLOSED[descriptor.as_raw_fd() as usize].load(Relaxed) {
         return Err(io::Error::other(format!("{name} is closed")));
     }

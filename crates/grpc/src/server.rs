@@ -22,7 +22,6 @@ use hyper::{
     http::request::Parts,
 };
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit},
@@ -33,13 +32,15 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
+#[cfg(target_os = "linux")]
+use crate::intake::LONGEST_SILENCE;
 use crate::{
     CALLS_HEADER, DOMAIN_HEADER, GRID_HEADER, MAX_REQUEST_BYTES,
     admission::{Admission, Admitted, ConnectionShare, Kind, MAX_CONNECTIONS, TokenAllowance, holding},
     backlog::Backlog,
     errors::to_status,
     header_table::EmptyTable,
-    intake::{Arrival, Intake, LONGEST_SILENCE},
+    intake::{Arrival, Intake},
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
     services::Services,
     streams::{self, Frames, RequestBody, WINDOW_BYTES},
@@ -99,7 +100,8 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
 
 async fn handle_connection(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
     let stream = tls.accept_with_buffer(caller.intake.counting(socket), UNSENT_BYTES).await?;
     let ((reader, writer), backlog) = (tokio::io::split(stream), Backlog::default());
     let mut connection = h2::server::Builder::new()

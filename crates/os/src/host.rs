@@ -1,7 +1,6 @@
 //! The real [`Host`]: a tokio runtime, a pool of compute threads, the system clock, and the process's resource usage.
 
 use std::{
-    io,
     num::NonZero,
     sync::{
         Arc, OnceLock,
@@ -12,8 +11,9 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_platform::{Host, Job, ProcessUsage};
+#[cfg(target_os = "linux")]
 use nix::sys::{
-    resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit},
+    resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
 use tokio::runtime::Handle;
@@ -27,6 +27,7 @@ pub struct OsHost {
     /// Polls the tasks that are spawned aside. Writers may wait for those, so they do not queue behind computations.
     aside: Arc<Pool>,
     /// The first peak of memory that `getrusage` gave. Any higher one is this process's own.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     first_peak_bytes: OnceLock<u64>,
 }
 
@@ -80,13 +81,20 @@ impl Host for OsHost {
     }
 
     fn uptime_ms(&self) -> u64 {
-        since_boot().as_millis() as u64
+        crate::since_boot().as_millis() as u64
     }
 
     fn random(&self) -> u64 {
         rand::random()
     }
 
+    /// Only daemons ask.
+    #[cfg(not(target_os = "linux"))]
+    fn usage(&self) -> ProcessUsage {
+        ProcessUsage::default()
+    }
+
+    #[cfg(target_os = "linux")]
     fn usage(&self) -> ProcessUsage {
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return ProcessUsage::default() };
         let peak_bytes = (usage.max_rss() as u64) << 10;
@@ -94,45 +102,8 @@ impl Host for OsHost {
         let may_be_inherited = peak_bytes == *self.first_peak_bytes.get_or_init(|| peak_bytes);
         ProcessUsage {
             cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
-            peak_memory_bytes: may_be_inherited.then(peak_memory_bytes).flatten().unwrap_or(peak_bytes),
+            peak_memory_bytes: may_be_inherited.then(crate::peak_memory_bytes).flatten().unwrap_or(peak_bytes),
             context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
         }
     }
-}
-
-/// The process's peak resident memory. This is preferred to `getrusage`, whose peak may be inherited from the parent
-/// process.
-pub fn peak_memory_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;
-    Some(kib.parse::<u64>().ok()? << 10)
-}
-
-/// Raises the limit on open files. The usual soft limit of 1024 is too low for the sockets of a hundred nodes, or of a
-/// thousand clients.
-pub fn allow_many_open_files() -> io::Result<()> {
-    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
-}
-
-/// Its id and its name.
-pub fn names_of_this_machine() -> [Option<Vec<u8>>; 2] {
-    ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(|path| std::fs::read(path).ok())
-}
-
-/// No file of this process may grow beyond this, or a signal ends it.
-pub fn largest_file_bytes() -> u64 {
-    getrlimit(Resource::RLIMIT_FSIZE).map_or(u64::MAX, |(soft, _)| soft)
-}
-
-/// A random number that the kernel drew when it started, and the time since. Setting the clock changes neither. Without
-/// `/proc` the number is 0.
-pub fn uptime() -> (u64, std::time::Duration) {
-    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().replace('-', "");
-    let boot = u128::from_str_radix(id.trim(), 16).unwrap_or(0) as u64;
-    (boot, since_boot())
-}
-
-fn since_boot() -> std::time::Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
 }

@@ -1,50 +1,75 @@
 //! Implements the traits of `gridvault_platform` for real machines: threads, folders, TCP, and a file or etcd as the
 //! registry.
 //!
-//! This crate knows nothing of blocks or chains.
+//! This crate knows nothing of blocks or chains. On Windows it has only what a client needs.
 
+mod about;
 mod aside;
+#[cfg(target_os = "linux")]
 mod disk;
+#[cfg(target_os = "linux")]
 mod extents;
+#[cfg(target_os = "linux")]
 mod file_system;
+#[cfg(target_os = "linux")]
 mod folder;
+#[cfg(target_os = "linux")]
 mod fuse_reads;
 mod host;
+#[cfg(target_os = "linux")]
 mod layers;
+#[cfg(target_os = "linux")]
+mod linux;
+#[cfg(target_os = "linux")]
 mod medium;
 mod names;
+#[cfg(target_os = "linux")]
 mod open_files;
 mod pieces;
 mod pool;
+#[cfg(target_os = "linux")]
 mod probe;
+#[cfg(target_os = "linux")]
 mod reading;
+#[cfg(target_os = "linux")]
 mod registry;
+#[cfg(target_os = "linux")]
 mod renames;
+#[cfg(target_os = "linux")]
 mod settling;
 pub mod stalls;
+#[cfg(target_os = "linux")]
 mod tcp;
+#[cfg(target_os = "linux")]
 mod uncached;
+#[cfg(target_os = "linux")]
 mod volume;
+#[cfg(windows)]
+mod windows;
+#[cfg(target_os = "linux")]
 mod writers;
 mod zeros;
 
-pub use std::os::unix::fs::FileExt;
-
-pub use disk::{OsDisk, OsDrive};
-pub use extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pages};
-pub use file_system::{FileSystem, has_nominal_size};
-pub use host::{
-    OsHost, allow_many_open_files, cores, largest_file_bytes, limit_threads, most_threads, names_of_this_machine,
-    peak_memory_bytes, uptime,
-};
-pub use layers::is_from_a_lower_layer;
-pub use medium::drop_cache;
+pub use about::About;
+pub use host::{OsHost, cores, limit_threads, most_threads};
 pub use names::resolve;
-pub use pieces::{check_written, holes, piece_at, pieces, punch_hole};
-pub use registry::{EtcdRegistry, FileRegistry};
-pub use renames::Renames;
-pub use tcp::TcpNetwork;
-pub use uncached::{UncachedFile, absent_ranges};
-pub use volume::{Mounts, Volume};
-pub use writers::{has_writers, is_open_for_writing};
+pub use pieces::{piece_at, pieces};
 pub use zeros::{HOLE_BLOCK_BYTES, MIN_HOLE_BYTES, runs_of_zeros};
+
+#[cfg(target_os = "linux")]
+pub use self::{
+    disk::{OsDisk, OsDrive},
+    extents::{hash_extents, is_btrfs_snapshot, is_btrfs_stub, write_back_pages},
+    file_system::{FileSystem, has_nominal_size},
+    layers::is_from_a_lower_layer,
+    linux::*,
+    medium::drop_cache,
+    registry::{EtcdRegistry, FileRegistry},
+    renames::Renames,
+    tcp::TcpNetwork,
+    uncached::{UncachedFile, absent_ranges},
+    volume::{Mounts, Volume},
+    writers::{has_writers, is_open_for_writing},
+};
+#[cfg(windows)]
+pub use windows::*;

@@ -1,20 +1,12 @@
 //! Reads a stream into pooled buffers, since faulting in fresh memory costs more than hashing it.
 
-use std::{
-    fs::File,
-    io::{self, ErrorKind, Read},
-    ops::Range,
-};
+use std::io::{self, ErrorKind, Read};
 
 use bytes::Bytes;
 use memmap2::MmapMut;
 use parking_lot::Mutex;
-use rustix::{
-    fs::{FallocateFlags, SeekFrom, fallocate, seek},
-    io::Errno,
-};
 
-use crate::{FileSystem, UncachedFile};
+use crate::UncachedFile;
 
 /// The size of one huge page, which is faulted in ten times as fast as 512 small pages.
 const BUFFER_BYTES: usize = 2 << 20;
@@ -41,44 +33,9 @@ pub fn piece_at(file: &UncachedFile, offset: u64, bytes: usize) -> io::Result<By
     read(At { file, offset }, bytes)
 }
 
-/// Closes a duplicate of `file`. NFS and many FUSE file systems report a full disk or quota only then, and dropping a
-/// file discards that error.
-pub fn check_written(file: &File) -> io::Result<()> {
-    Ok(nix::unistd::close(file.try_clone()?)?)
-}
-
-/// Makes `range` read as zeros, and frees its space. Unlike a discard, that is guaranteed of a device too.
-pub fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
-    Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.start, range.end - range.start)?)
-}
-
-/// The holes of `input` within `range`, in order. This moves the file's offset.
-pub fn holes(input: &UncachedFile, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    let (file, mut holes, mut offset) = (input.file(), Vec::new(), range.start);
-    while offset < range.end {
-        let start = seek(file, SeekFrom::Hole(offset))?.min(range.end);
-        let end = match seek(file, SeekFrom::Data(start)) {
-            Err(Errno::NXIO) => {
-                // A server gives the same answer if it has less of the file than its size says.
-                if start < range.end && !FileSystem::of(file).is_local() {
-                    At { file: input, offset: range.end - 1 }.read_exact(&mut [0])?;
-                }
-                range.end
-            }
-            data => data?.min(range.end),
-        };
-        if start < offset || end <= offset {
-            return Err(Errno::NOTSUP.into());
-        }
-        holes.extend((start < end).then_some(start..end));
-        offset = end;
-    }
-    Ok(holes)
-}
-
-struct At<'a> {
-    file: &'a UncachedFile,
-    offset: u64,
+pub(crate) struct At<'a> {
+    pub file: &'a UncachedFile,
+    pub offset: u64,
 }
 
 impl Read for At<'_> {

@@ -57,6 +57,11 @@ impl UncachedFile {
         Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default(), fuse }
     }
 
+    pub fn of(file: File) -> io::Result<Self> {
+        let (stat, kind) = (rustix::fs::fstat(&file)?, FileSystem::of(&file));
+        Ok(Self::new(file, &stat, kind))
+    }
+
     pub fn file(&self) -> &File {
         &self.file
     }

@@ -13,7 +13,7 @@ use super::{
     stalls::unless_stalled,
     target::{DomainArg, Scope},
 };
-use crate::{connect::GridArgs, local::OwnFolder};
+use crate::{connect::GridArgs, own_folder::OwnFolder};
 
 /// Limits the output when every file has an error, as on a full disk.
 const MAX_PROBLEMS_SHOWN: usize = 1000;

@@ -21,7 +21,10 @@ const REDRAW_EVERY: Duration = Duration::from_millis(100);
 pub fn print(line: impl Display) -> anyhow::Result<bool> {
     static STDOUT: LazyLock<io::Result<File>> = LazyLock::new(stdio::stdout);
     let mut stdout = STDOUT.as_ref().context("cannot write to stdout")?;
-    match stdout.write_all(format!("{line}\n").as_bytes()) {
+    let line = format!("{line}\n");
+    // A console of Windows takes UTF-16, which the standard library sees to.
+    let is_a_console = cfg!(windows) && stdout.is_terminal();
+    match if is_a_console { io::stdout().write_all(line.as_bytes()) } else { stdout.write_all(line.as_bytes()) } {
         Ok(()) => Ok(true),
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
         Err(error) => Err(error).context("cannot write to stdout"),
@@ -29,6 +32,15 @@ pub fn print(line: impl Display) -> anyhow::Result<bool> {
 }
 
 /// If stdout is a file, makes it readable by its owner only. Call this before printing a secret.
+#[cfg(windows)]
+pub fn keep_stdout_private() {
+    let is_open = |file: &File| !gridvault_windows::security::is_private(file).unwrap_or(false);
+    if stdio::stdout().is_ok_and(|file| gridvault_os::About::of(&file).is_ok_and(|it| it.is_file) && is_open(&file)) {
+        note("Others may be able to read this secret, unless its file lies in a folder of your own.");
+    }
+}
+
+#[cfg(unix)]
 pub fn keep_stdout_private() {
     use std::os::unix::fs::PermissionsExt;
     if let Ok(file) = stdio::stdout()
@@ -146,6 +158,7 @@ pub fn table(rows: &[Vec<String>], numeric: &[usize]) -> String {
 
 /// Enlarges a pipe's buffer, because at the default 64 KiB the time goes into waking the reader and the writer. Returns
 /// false if `file` is not a pipe, or cannot be enlarged.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn widen_pipe(file: &File) -> bool {
     #[cfg(target_os = "linux")]
     return nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).is_ok();

@@ -1,11 +1,11 @@
 //! `gridvault diff`: lists what has changed between two versions of a directory.
 
-use std::{os::unix::ffi::OsStrExt, path::PathBuf, pin::pin};
+use std::{path::PathBuf, pin::pin};
 
 use anyhow::Context;
 use futures::{TryStreamExt, try_join};
 use gridvault_api::{Key, Version};
-use gridvault_directory::{Browser, Change, Entry, changes, escaped};
+use gridvault_directory::{Browser, Change, Entry, changes, escaped, path_bytes};
 use serde_json::json;
 
 use super::{
@@ -56,7 +56,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     };
     let mut changes = pin!(changes(&browsers, &readers, &path));
     while let Some((change, (path, entries))) = changes.try_next().await? {
-        let path = if path.as_os_str().is_empty() { b"." } else { path.as_os_str().as_bytes() };
+        let path = &*path_bytes(if path.as_os_str().is_empty() { ".".as_ref() } else { &path });
         if !print(line(change, path, &entries, args.json))? {
             break;
         }

@@ -2,14 +2,13 @@
 
 use std::{
     future::ready,
-    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Key, Root, rfc3339};
-use gridvault_directory::{Browser, Entry, Error, Kind, Problem, escaped, is_directory};
+use gridvault_directory::{Browser, Entry, Error, Kind, Problem, escaped, is_directory, path_bytes};
 use serde_json::{Value, json};
 use time::UtcDateTime;
 
@@ -112,7 +111,7 @@ fn about(version: Option<&Root>, mut fields: Value) -> (String, Value) {
 }
 
 fn missing_line(Problem { path, what, .. }: &Problem, version: Option<&Root>, as_json: bool) -> String {
-    let path = path.strip_prefix(".").unwrap_or(path).as_os_str().as_bytes();
+    let path = &*path_bytes(path.strip_prefix(".").unwrap_or(path));
     let (start, fields) = about(version, json!({"type": "missing", "error": what}));
     match as_json {
         true => json_line(fields, [("path", Some(path))]),
@@ -121,7 +120,7 @@ fn missing_line(Problem { path, what, .. }: &Problem, version: Option<&Root>, as
 }
 
 fn line(path: &Path, entry: &Entry, version: Option<&Root>, as_json: bool) -> String {
-    let path = path.as_os_str().as_bytes();
+    let path = &*path_bytes(path);
     let (letter, kind) = match entry.kind {
         Kind::Directory => ('d', "directory"),
         Kind::File(_) => ('-', "file"),

@@ -1,16 +1,12 @@
 //! `gridvault get`: restores a backup, or a byte range of it, to a file, a block device or stdout.
 
+#[cfg_attr(target_os = "linux", path = "get/linux.rs")]
+#[cfg_attr(windows, path = "get/windows.rs")]
+pub mod system;
+
 use std::{
-    fs::{self, File, Metadata, OpenOptions, Permissions},
-    io::{self, Seek, SeekFrom},
+    fs::{self, File},
     ops::Range,
-    os::{
-        fd::AsRawFd,
-        unix::{
-            ffi::OsStrExt,
-            fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
-        },
-    },
     path::{Path, PathBuf},
     str::FromStr,
     time::{Duration, Instant},
@@ -20,17 +16,12 @@ use anyhow::{Context, bail, ensure};
 use gridvault_api::Key;
 use gridvault_client::Download;
 use gridvault_os::stalls::watched;
-use nix::{
-    fcntl::{PosixFadviseAdvice, posix_fadvise},
-    libc::{O_EXCL, O_TMPFILE},
-};
-use rustix::{
-    fs::{AtFlags, CWD, PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat, statfs, syncfs},
-    io::Errno,
-};
-use tempfile::TempPath;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
+use self::system::{
+    absolute, follow_links, is_block_device, open_device, partial_file, publish, start_flushing, sync_name,
+    take_over_access,
+};
 use super::{
     console::{self, found, named, note, pace},
     in_place,
@@ -44,8 +35,6 @@ use crate::{connect::GridArgs, stdio};
 /// These paths are written in place. Even if stdout is a file, other programs may write to it before and after us, so
 /// it must not be replaced.
 const NAMES_OF_STDOUT: [&str; 4] = ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"];
-/// As in the kernel.
-const MAX_LINKS: usize = 40;
 pub const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
@@ -97,7 +86,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
     let cannot_write = || format!("cannot write {}", path.display());
     let owned = path.to_owned();
     let old = touch(path, timeout, || Ok(fs::metadata(owned).ok())).await?;
-    if old.as_ref().is_some_and(|old| old.file_type().is_block_device()) {
+    if old.as_ref().is_some_and(is_block_device) {
         return to_device(download, bytes, path).await.with_context(cannot_write);
     }
     if old.as_ref().is_some_and(|old| !old.is_file()) {
@@ -105,7 +94,11 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
         return copy(download, bytes, file, Destination::Stream).await.map(drop);
     }
-    ensure!(!path.as_os_str().as_bytes().ends_with(b"/"), "{} names a directory, and not a file", path.display());
+    ensure!(
+        !path.to_string_lossy().ends_with(std::path::is_separator),
+        "{} names a directory, and not a file",
+        path.display()
+    );
     // A link that the kernel has not followed may have been planted, so it is not followed here either.
     if let (None, Ok(lost)) = (&old, fs::read_link(path)) {
         bail!("{} is a link to {}, which cannot be found; name that file itself", path.display(), lost.display());
@@ -129,103 +122,16 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
     publish(&file, partial, folder, &target).and_then(|()| sync_name(&file, folder)).with_context(cannot_write)
 }
 
-/// Makes the file's new link durable. A folder that may be written but not read is synced with its whole file system.
-pub fn sync_name(file: &File, folder: &Path) -> io::Result<()> {
-    file.sync_all()?;
-    File::open(folder).map_or_else(|_| Ok(syncfs(file)?), |folder| folder.sync_all())
-}
-
-/// The current folder's own name may lead elsewhere, if it is in a container or has been mounted over.
-fn absolute(path: &Path) -> io::Result<PathBuf> {
-    let here = Path::new("/proc/self/cwd");
-    if here.exists() { Ok(here.join(path)) } else { std::path::absolute(path) }
-}
-
-/// The name of the file that `path` leads to. Its folders are left as they are, since one such as /proc/PID/root has no other
-/// name here.
-fn follow_links(mut path: PathBuf) -> anyhow::Result<PathBuf> {
-    for _ in 0..MAX_LINKS {
-        let (Ok(next), Some(folder)) = (fs::read_link(&path), path.parent()) else { return Ok(path) };
-        let is_a_descriptor = statfs(folder)?.f_type == PROC_SUPER_MAGIC;
-        ensure!(
-            !is_a_descriptor,
-            "whoever has that file open would never see a new one; redirect stdout to it instead"
-        );
-        path = folder.join(next);
-    }
-    Err(Errno::LOOP.into())
-}
-
 /// Overwrites the first `bytes` of a block device, and leaves the rest of it as it is.
 async fn to_device(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
     let device = open_device(File::options().write(true), path, bytes)?;
     Ok(copy(download, bytes, device, Destination::Device).await?.sync_all()?)
 }
 
-/// Fails unless the block device has room for `bytes`.
-pub fn open_device(options: &mut OpenOptions, path: &Path, bytes: u64) -> anyhow::Result<File> {
-    // With `O_EXCL`, the kernel refuses a device that is mounted or otherwise in use.
-    let mut device = options.custom_flags(O_EXCL).open(path)?;
-    let capacity = device.seek(SeekFrom::End(0))?;
-    ensure!(bytes <= capacity, "the device holds {capacity} bytes, and the backup has {bytes}; nothing is written");
-    device.rewind()?;
-    Ok(device)
-}
-
 fn temporary_names() -> tempfile::Builder<'static, 'static> {
     let mut builder = tempfile::Builder::new();
     builder.prefix(".gridvault-").suffix(".partial");
     builder
-}
-
-/// Gives the complete file its name, in place of any other file of that name.
-fn publish(file: &File, partial: Option<TempPath>, folder: &Path, target: &Path) -> io::Result<()> {
-    let link = |name: &Path| io::Result::Ok(linkat(CWD, in_proc(file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-    let partial = match partial {
-        Some(partial) => partial,
-        // A link cannot replace a file, so that takes a temporary name for a moment.
-        None => match link(target) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                temporary_names().make_in(folder, link)?.into_temp_path()
-            }
-            linked => return linked,
-        },
-    };
-    Ok(partial.persist(target)?)
-}
-
-fn in_proc(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
-}
-
-/// Creates the file to restore into. Where the system allows, it has no name, so a `get` that is killed leaves nothing.
-fn partial_file(folder: &Path, is_private: bool) -> io::Result<(File, Option<TempPath>)> {
-    let permissions = Permissions::from_mode(if is_private { 0o600 } else { 0o666 });
-    let (file, path) = match File::options().write(true).custom_flags(O_TMPFILE).mode(permissions.mode()).open(folder) {
-        Ok(unnamed) if in_proc(&unnamed).exists() => (unnamed, None),
-        _ => {
-            let (file, path) = temporary_names().permissions(permissions).tempfile_in(folder)?.into_parts();
-            (file, Some(path))
-        }
-    };
-    Ok((file, path))
-}
-
-/// Gives a private file the group, ACL, mode and owner of the old one, as far as it may: only root can give a file away.
-/// Without the same group and ACL it stays private, since the mode would let others in.
-fn take_over_access(file: &File, path: &Path, old: &Metadata) {
-    const ACL: &str = "system.posix_acl_access";
-    let is_absent = |errno| matches!(errno, Errno::NODATA | Errno::NOTSUP);
-    let mut acl = vec![0; 64 << 10];
-    let is_alike = fchown(file, None, Some(old.gid())).is_ok()
-        && match getxattr(path, ACL, &mut acl[..]) {
-            Ok(length) => fsetxattr(file, ACL, &acl[..length], XattrFlags::empty()).is_ok(),
-            // The new file may have inherited one from its folder.
-            Err(errno) => is_absent(errno) && fremovexattr(file, ACL).err().is_none_or(is_absent),
-        };
-    // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
-    let _ = file.set_permissions(Permissions::from_mode(old.mode() & if is_alike { 0o777 } else { 0o700 }));
-    let _ = fchown(file, Some(old.uid()), None);
 }
 
 async fn copy(mut download: Download, bytes: u64, file: File, destination: Destination) -> anyhow::Result<File> {
@@ -246,13 +152,6 @@ async fn copy(mut download: Download, bytes: u64, file: File, destination: Desti
         gridvault_os::check_written(&file).context("cannot write it out").map(|()| file)
     });
     copying.await?
-}
-
-/// Starts writeback early, so that the disk works during the restore and not only at the final sync. Errors are ignored
-/// here, because that sync reports them.
-pub fn start_flushing(file: &File, range: Range<u64>) {
-    let (start, length) = (range.start as i64, (range.end - range.start) as i64);
-    let _ = posix_fadvise(file, start, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,7 +4,6 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Seek, SeekFrom},
     ops::Range,
-    os::unix::fs::{FileExt, FileTypeExt},
     path::Path,
     sync::{
         Arc,
@@ -16,17 +15,16 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_client::{Leaf, TreeReader};
-use gridvault_os::{check_written, drop_cache, is_open_for_writing, runs_of_zeros, stalls::watched};
+use gridvault_os::{FileExt, check_written, drop_cache, is_open_for_writing, runs_of_zeros, stalls::watched};
 use indicatif::ProgressBar;
-use rustix::{
-    fs::{SeekFrom::Data, seek},
-    io::Errno,
-};
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 use super::{
     console,
-    get::{FLUSH_EVERY_BYTES, open_device, start_flushing, sync_name},
+    get::{
+        FLUSH_EVERY_BYTES,
+        system::{is_block_device, open_device, start_flushing, sync_name},
+    },
     signals::interruption,
     sparse::{Destination, SparseWriter},
     stalls::{touch, unless_stalled},
@@ -73,10 +71,10 @@ pub async fn restore(reader: TreeReader, bytes: u64, path: &Path, timeout: Durat
 impl Target {
     fn open(path: &Path, bytes: u64) -> anyhow::Result<Self> {
         let mut options = File::options();
-        let (mut file, is_device) = match fs::metadata(path).map(|about| about.file_type()) {
-            Ok(kind) if kind.is_block_device() => (open_device(options.read(true).write(true), path, bytes)?, true),
+        let (mut file, is_device) = match fs::metadata(path) {
+            Ok(kind) if is_block_device(&kind) => (open_device(options.read(true).write(true), path, bytes)?, true),
             Ok(kind) if kind.is_file() => {
-                let is_in_use = is_open_for_writing(File::open(path)?) == Some(true);
+                let is_in_use = is_open_for_writing(&File::open(path)?) == Some(true);
                 ensure!(!is_in_use, "another program has it open for writing; stop that first");
                 (options.read(true).write(true).open(path)?, false)
             }
@@ -157,7 +155,7 @@ impl Target {
         let (span, mut buffer) = (leaves[0].part.offset..leaves[leaves.len() - 1].part.range().end, Vec::new());
         let is_a_hole = span.end <= self.old_bytes
             && leaves.iter().all(Leaf::is_zeros)
-            && seek(&self.file, Data(span.start)).map_or_else(|why| why == Errno::NXIO, |data| data >= span.end);
+            && gridvault_os::is_a_hole(&self.file, span);
         let is_held = |leaf: &&Leaf| {
             let mut has_it = || {
                 buffer.resize(length(&leaf.part.range()) as usize, 0);

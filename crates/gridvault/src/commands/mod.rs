@@ -16,9 +16,12 @@ mod in_place;
 pub mod job;
 mod list;
 mod lock;
+#[cfg(target_os = "linux")]
 mod log;
+#[cfg(target_os = "linux")]
 mod mount;
 mod overdue;
+#[cfg(target_os = "linux")]
 mod pipe;
 mod producer;
 mod put;
@@ -30,11 +33,14 @@ mod roll;
 pub mod signals;
 mod sparse;
 pub mod stalls;
+#[cfg(target_os = "linux")]
 mod status;
 mod steady;
 mod supernode;
+#[cfg(target_os = "linux")]
 mod sync;
 mod target;
+#[cfg(target_os = "linux")]
 mod token;
 mod upgrade;
 mod verify;
@@ -59,6 +65,7 @@ pub enum Command {
     /// List what has changed between two versions of a directory
     Diff(diff::Args),
     /// Show all backups and their versions as a read-only file system, until it is unmounted
+    #[cfg(target_os = "linux")]
     Mount(mount::Args),
     /// List backups
     Ls(list::Args),
@@ -71,10 +78,12 @@ pub enum Command {
     /// Delete the versions that a retention policy does not keep
     Expire(expire::Args),
     /// Copy the versions that a second grid lacks
+    #[cfg(target_os = "linux")]
     Sync(sync::Args),
     /// Read and check one backup, or scrub the whole grid for corrupt fragments
     Verify(verify::Args),
     /// Show the grid's health, space and nodes
+    #[cfg(target_os = "linux")]
     Status(status::Args),
     /// List who has missed a backup, and exit 1 if anybody has. Also shows failed, running and odd backups
     Overdue(overdue::Args),
@@ -88,6 +97,7 @@ pub enum Command {
     Upgrade(upgrade::Args),
     /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
+    #[cfg(target_os = "linux")]
     Token(token::Command),
     /// Manage tenants: their usage, quotas, retention and removal
     #[command(subcommand)]
@@ -96,6 +106,7 @@ pub enum Command {
     #[command(subcommand)]
     Supernode(supernode::Command),
     /// Show the audit log: who deleted what, and who ran which admin command
+    #[cfg(target_os = "linux")]
     Log(log::Args),
 }
 
@@ -109,21 +120,26 @@ impl Command {
             Self::Restore(args) => restore::run(grid, args).await,
             Self::Files(args) => files::run(grid, args).await,
             Self::Diff(args) => diff::run(grid, args).await,
+            #[cfg(target_os = "linux")]
             Self::Mount(args) => mount::run(grid, args).await,
             Self::Ls(args) => list::run(grid, args).await,
             Self::Rm(args) => remove::run(grid, args).await,
             Self::Expire(args) => expire::run(grid, args).await,
+            #[cfg(target_os = "linux")]
             Self::Sync(args) => sync::run(grid, args).await,
             Self::Verify(args) => verify::run(grid, args).await,
+            #[cfg(target_os = "linux")]
             Self::Status(args) => status::run(grid, args).await,
             Self::Overdue(args) => overdue::run(grid, args).await,
             Self::Lock(args) => lock::run(grid, args).await,
             Self::Release(args) => release::run(grid, args).await,
+            #[cfg(target_os = "linux")]
             Self::Token(command) => token::run(grid, command).await,
             Self::Domain(command) => domain::run(grid, command).await,
             Self::Clock(args) => clock::run(&grid.client()?, args).await,
             Self::Upgrade(args) => upgrade::run(&grid.client()?, args).await,
             Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
+            #[cfg(target_os = "linux")]
             Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => admin_commands::gc(grid, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,

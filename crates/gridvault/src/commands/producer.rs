@@ -3,11 +3,14 @@
 //! No signal is caught. A signal that ends this process, such as Ctrl-C, leaves no root behind and ends the command
 //! too.
 
+#[cfg(unix)]
+use std::os::fd::{BorrowedFd, OwnedFd as Owned, RawFd};
+#[cfg(windows)]
+use std::os::windows::io::OwnedHandle as Owned;
 use std::{
     ffi::OsString,
     fs::File,
     io,
-    os::fd::{BorrowedFd, OwnedFd, RawFd},
     process::{Child, Command},
 };
 
@@ -26,7 +29,7 @@ impl Producer {
         let mut command = Command::new(program);
         end_with_this_thread(command.args(arguments).stdout(writer));
         let child = command.spawn().with_context(|| format!("cannot run {name}"))?;
-        Ok((OwnedFd::from(output).into(), Self { name, child }))
+        Ok((Owned::from(output).into(), Self { name, child }))
     }
 
     /// Waits for the command to end, and fails unless it has exited 0.
@@ -56,6 +59,7 @@ pub fn end_with_this_thread(command: &mut Command) {
 pub fn end_with_this_thread(_: &mut Command) {}
 
 /// The command then leads a process group, and has no controlling terminal.
+#[cfg(unix)]
 #[allow(unsafe_code)]
 pub fn in_a_new_session(command: &mut Command) {
     use std::os::unix::process::CommandExt;
@@ -64,6 +68,7 @@ pub fn in_a_new_session(command: &mut Command) {
 }
 
 /// The command then has these descriptors too. They must stay open until it has been spawned.
+#[cfg(unix)]
 #[allow(unsafe_code)]
 pub fn inherit(command: &mut Command, descriptors: Vec<RawFd>) {
     use std::os::unix::process::CommandExt;

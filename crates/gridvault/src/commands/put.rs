@@ -5,7 +5,6 @@ use std::{
     fs::File,
     io::{IsTerminal, Seek, SeekFrom},
     ops::Range,
-    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -15,7 +14,7 @@ use anyhow::Context;
 use gridvault_api::{Key, Root, Series, SignedTime, Until, Version};
 use gridvault_client::{Client, Error, Naming, Progress, PutOptions, Stored};
 use gridvault_grpc::{ClientConfig, Traffic};
-use gridvault_os::{FileSystem, UncachedFile};
+use gridvault_os::{About, UncachedFile};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -294,15 +293,15 @@ async fn put_input(
             (touch(name, timeout, move || open(path.as_deref())).await?, None)
         }
     };
-    let look = move || Ok((file.is_terminal(), Steady::new(&file)?, file.metadata()?, start_if_seekable(&file), file));
+    let look = move || Ok((file.is_terminal(), Steady::new(&file)?, About::of(&file)?, start_if_seekable(&file), file));
     let (is_terminal, steady, about, start, file) =
         touch(name, timeout, look).await.context("cannot look at the input")?;
     args.version.check_secret(grid, client, &args.key).await?;
     if is_terminal {
-        note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
+        let end = if cfg!(windows) { "Ctrl-Z" } else { "Ctrl-D" };
+        note(format_args!("Storing what you type as {}. End with {end}, or give up with Ctrl-C.", shown(&args.key)));
     }
-    let kind = about.file_type();
-    let is_unproved = producer.is_none() && (kind.is_fifo() || kind.is_socket()) && !args.trust_pipe;
+    let is_unproved = producer.is_none() && about.is_pipe && !args.trust_pipe;
     let (is_heal, mut options) = (options.heal.is_some(), PutOptions { is_unproved, ..options });
     let trouble = (is_unproved && options.replace).then(|| {
         options.findings.doubt = Some(gridvault_api::Doubt::UntrustedPipe);
@@ -312,7 +311,7 @@ async fn put_input(
             shown(&args.key)
         )
     });
-    let bar = console::bar(about.is_file().then_some(about.len()));
+    let bar = console::bar(about.is_file.then_some(about.bytes));
     let progress = options.progress.clone();
     let putting = async {
         match start {
@@ -348,6 +347,7 @@ async fn put_stream(
     let piece_bytes = client.options().piece_bytes();
     // A command that has failed ends its stream with an error, so no root is written.
     let ending = producer.into_iter().map(Producer::finish).filter_map(Result::err).map(Err);
+    #[cfg(target_os = "linux")]
     if console::widen_pipe(&file) {
         let pieces = super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?;
         return client.put_blocking(key, pieces.chain(ending), options).await;
@@ -366,8 +366,8 @@ async fn put_file(
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
     let steady = Arc::new(steady);
-    let (stat, kind) = (rustix::fs::fstat(&file).map_err(|errno| Error::Input(errno.into()))?, FileSystem::of(&file));
-    let (input, bytes) = (Arc::new(UncachedFile::new(file, &stat, kind)), stat.st_size as u64);
+    let About { bytes, allocated_bytes, .. } = About::of(&file).map_err(Error::Input)?;
+    let input = Arc::new(UncachedFile::of(file).map_err(Error::Input)?);
     let mended_bytes = match options.heal.as_ref().filter(|root| root.bytes == bytes.saturating_sub(start)) {
         Some(root) => mend(client, root, &input, start).await?,
         None => 0,
@@ -375,7 +375,7 @@ async fn put_file(
     let second_reading = SecondReading { steady: steady.clone(), input: input.clone(), start };
     let options = PutOptions { last_check: Some(Arc::new(second_reading)), ..options };
     // A file with few holes is read whole, which is quicker. Files such as those in /sys seem to be one small hole.
-    let hole_bytes = bytes.saturating_sub(stat.st_blocks as u64 * 512);
+    let hole_bytes = bytes.saturating_sub(allocated_bytes);
     let stored = if start == 0 && hole_bytes > MIN_SKIPPED_BYTES.max(bytes / 8) {
         client.put_disk(key, &SparseFile { input: input.clone(), steady }, options).await?
     } else {
@@ -404,8 +404,8 @@ async fn mend(client: &Client, root: &Root, input: &Arc<UncachedFile>, start: u6
 
 /// The current offset, if the input can be read at several places at once. The files in /proc cannot, and have size 0.
 fn start_if_seekable(mut file: &File) -> Option<u64> {
-    let about = file.metadata().ok()?;
-    let is_seekable = about.file_type().is_block_device() || (about.is_file() && about.len() > 0);
+    let about = About::of(file).ok()?;
+    let is_seekable = about.is_block_device || (about.is_file && about.bytes > 0);
     file.stream_position().ok().filter(|_| is_seekable)
 }
 
@@ -447,8 +447,11 @@ pub fn summary(stored: &Stored, traffic: &Traffic) -> serde_json::Value {
 fn open(path: Option<&Path>) -> anyhow::Result<File> {
     match path.filter(|path| *path != "-") {
         Some(path) => {
-            anyhow::ensure!(!path.is_dir(), "{} is a directory; `gridvault backup` stores those", path.display());
-            File::open(path).with_context(|| format!("cannot open {}", path.display()))
+            let file = File::open(path).with_context(|| format!("cannot open {}", path.display()));
+            let is_directory =
+                file.as_ref().map_or_else(|_| path.is_dir(), |it| it.metadata().is_ok_and(|it| it.is_dir()));
+            anyhow::ensure!(!is_directory, "{} is a directory; `gridvault backup` stores those", path.display());
+            file
         }
         None => stdio::stdin().context("cannot read the input"),
     }

@@ -2,7 +2,6 @@
 
 use std::{
     io::Write,
-    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -13,7 +12,7 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use gridvault_api::{Key, Root};
 use gridvault_client::Client;
-use gridvault_directory::{Browser, Privileges, Progress, RestoreOptions, content, escaped, to_be_deleted};
+use gridvault_directory::{Browser, Privileges, Progress, RestoreOptions, content, escaped, path_bytes, to_be_deleted};
 
 use super::{
     backup::{report, report_missing},
@@ -22,7 +21,7 @@ use super::{
     stalls::unless_stalled,
     target::{DomainArg, LastKnownArg, VersionArg},
 };
-use crate::{connect::GridArgs, local::OwnFolder, stdio};
+use crate::{connect::GridArgs, own_folder::OwnFolder, stdio};
 
 const ONE_FILE: &str =
     "name one regular file, since anything else cannot be restored to stdout; write ./- for a directory of that name";
@@ -130,7 +129,7 @@ async fn dry_run(
     own: Arc<OwnFolder>,
 ) -> anyhow::Result<()> {
     let (sender, mut doomed) = tokio::sync::mpsc::channel(1024);
-    let tell = move |path: &Path| drop(sender.blocking_send(escaped(path.as_os_str().as_bytes())));
+    let tell = move |path: &Path| drop(sender.blocking_send(escaped(&path_bytes(path))));
     let finding = unless_stalled(dir, client.options().timeout, to_be_deleted(client, root, dir, paths, own, tell));
     let printing = async {
         let mut files = 0;

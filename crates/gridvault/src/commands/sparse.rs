@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Disk, Extents};
 use gridvault_os::{HOLE_BLOCK_BYTES, MIN_HOLE_BYTES, UncachedFile, runs_of_zeros};
-use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
 
 use super::steady::Steady;
@@ -131,11 +130,9 @@ impl SparseWriter {
         self.add_zeros(slices, self.position - start)
     }
 
-    /// Returns whether `range` now reads as zeros. Unlike a discard, punching a hole in a device guarantees that.
+    /// Returns whether `range` now reads as zeros.
     fn clear(&self, range: &Range<u64>) -> bool {
-        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.destination == Destination::NewFile
-            || fallocate(&self.file, punch, range.start, range.end - range.start).is_ok()
+        self.destination == Destination::NewFile || gridvault_os::punch_hole(&self.file, range.clone()).is_ok()
     }
 
     fn add_zeros(&mut self, slices: &mut Vec<IoSlice>, mut bytes: u64) -> io::Result<()> {

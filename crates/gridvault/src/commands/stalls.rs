@@ -1,7 +1,6 @@
 //! Names a source or a target that does not answer, and gives up on it after `--timeout`.
 
 use std::{
-    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -53,5 +52,10 @@ pub async fn touch<T: Send + 'static>(
 
 /// For watched `work` on `path`. A pipe waits for its other end, and for no file system.
 pub fn patient_with_a_pipe<T>(path: &Path, work: impl FnOnce() -> T) -> T {
-    if path.metadata().is_ok_and(|about| about.file_type().is_fifo()) { unwatched(work) } else { work() }
+    #[cfg(unix)]
+    let is_a_pipe = path.metadata().is_ok_and(|about| std::os::unix::fs::FileTypeExt::is_fifo(&about.file_type()));
+    // To look at a pipe there is to connect to it.
+    #[cfg(windows)]
+    let is_a_pipe = path.to_string_lossy().to_ascii_lowercase().starts_with(r"\\.\pipe\");
+    if is_a_pipe { unwatched(work) } else { work() }
 }

@@ -6,24 +6,22 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{File, Metadata},
+    fs::File,
     io::{self, Seek, SeekFrom},
     ops::Range,
-    os::unix::fs::{FileTypeExt, MetadataExt},
     sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_client::{Fingerprinter, LastCheck};
-use gridvault_os::{FileSystem, UncachedFile, has_nominal_size, stalls::watched};
-use rustix::fs::{Advice, fadvise};
+use gridvault_os::{About, UncachedFile, has_nominal_size, stalls::watched};
 
 const PIECE_BYTES: u64 = 2 << 20;
 
 /// An input as it was before the first read.
 pub struct Steady {
-    before: Metadata,
+    before: About,
     /// A device's size is not asked for again: one that went away may have come back.
     pub bytes: u64,
     /// What has been read, if the input is to be read again.
@@ -76,13 +74,14 @@ fn pieces_of((&(start, bytes), row): (&(u64, u64), &Row)) -> impl Iterator<Item 
 impl Steady {
     pub fn new(mut file: &File) -> io::Result<Self> {
         // After another program's short read, FUSE's cache has that length for the size.
+        #[cfg(target_os = "linux")]
         gridvault_directory::refresh(file, "".as_ref())?;
-        let before = file.metadata()?;
-        let mut bytes = before.len();
+        let before = About::of(file)?;
+        let mut bytes = before.bytes;
         if let Ok(offset) = file.stream_position() {
-            if before.file_type().is_block_device() {
+            if before.is_block_device {
                 bytes = file.seek(SeekFrom::End(0))?;
-            } else if before.is_file() && bytes > 0 {
+            } else if before.is_file && bytes > 0 {
                 gridvault_directory::wait_for_changes(file)?;
             }
             if file.stream_position()? != offset {
@@ -90,25 +89,24 @@ impl Steady {
             }
         }
         // The files in /sys may read differently each time. They are read in one call.
-        let is_read_once =
-            before.is_file() && (has_nominal_size(file) || gridvault_os::has_writers(file) == Some(false));
+        let is_read_once = before.is_file && (has_nominal_size(file) || gridvault_os::has_writers(file) == Some(false));
         forget_cache(file, &before)?;
         Ok(Self { before, bytes, first_reading: (!is_read_once).then(FirstReading::new) })
     }
 
     /// Fails if a regular file has been written to, as when the next dump has begun to overwrite it.
     pub fn check(&self, file: &File) -> io::Result<()> {
-        if !self.before.is_file() {
+        if !self.before.is_file {
             return Ok(());
         }
-        let (before, now) = (&self.before, watched("", || file.metadata())?);
-        let written = |about: &Metadata| (about.len(), about.mtime(), about.mtime_nsec());
-        let changed = |about: &Metadata| (about.ctime(), about.ctime_nsec());
+        let (before, now) = (&self.before, watched("", || About::of(file))?);
+        let written = |about: &About| (about.bytes, about.modified);
+        let changed = |about: &About| about.changed;
         // To delete a file, or to rename its successor over it, changes its ctime and leaves its content alone.
-        let is_deleted = now.nlink() == 0 && before.nlink() > 0;
+        let is_deleted = now.links == 0 && before.links > 0;
         match written(before) == written(&now) && (changed(before) == changed(&now) || is_deleted) {
             true => Ok(()),
-            false => Err(unsteady(now.len() < before.len())),
+            false => Err(unsteady(now.bytes < before.bytes)),
         }
     }
 
@@ -120,15 +118,15 @@ impl Steady {
         let expected = self.bytes.saturating_sub(offset).min(wanted as u64);
         check_whole(input.file(), piece.len() as u64, expected)?;
         // A file that takes no space may be made up as it is read, and have more than its size says.
-        let may_have_more = self.before.is_file() && self.before.blocks() == 0;
+        let may_have_more = self.before.is_file && self.before.allocated_bytes == 0;
         if piece.len() as u64 > expected && !may_have_more { Err(unsteady(false)) } else { Ok(piece) }
     }
 
     /// Reads an input that is empty so far, or can be read only from front to back.
     pub fn pieces(self, file: File, most_bytes: usize) -> io::Result<impl Iterator<Item = io::Result<Bytes>> + Send> {
-        let input = UncachedFile::new(file.try_clone()?, &rustix::fs::fstat(&file)?, FileSystem::of(&file));
+        let input = UncachedFile::of(file.try_clone()?)?;
         let (mut pieces, mut read_bytes) = (gridvault_os::pieces(input.into_stream(), most_bytes), 0);
-        let stated_bytes = if self.before.is_file() { self.bytes } else { 0 };
+        let stated_bytes = if self.before.is_file { self.bytes } else { 0 };
         let mut unchecked = Some(self);
         Ok(std::iter::from_fn(move || match pieces.next() {
             Some(piece) => Some(piece.inspect(|piece| read_bytes += piece.len() as u64)),
@@ -209,10 +207,17 @@ fn piece_at(input: &UncachedFile, offset: u64, wanted: usize) -> io::Result<Byte
 
 /// A device's page cache does not see what is written through a file system on it, a partition or a backing file.
 /// A share's does not see what is written on the server, and may hold zeros in place of what a short read left out.
-fn forget_cache(file: &File, about: &Metadata) -> io::Result<()> {
-    if about.file_type().is_block_device() || about.is_file() && !FileSystem::of(file).is_local() {
-        fadvise(file, 0, None, Advice::DontNeed)?;
+#[cfg(target_os = "linux")]
+fn forget_cache(file: &File, about: &About) -> io::Result<()> {
+    if about.is_block_device || about.is_file && !gridvault_os::FileSystem::of(file).is_local() {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     }
+    Ok(())
+}
+
+/// The client of a share keeps its cache true.
+#[cfg(windows)]
+fn forget_cache(_: &File, _: &About) -> io::Result<()> {
     Ok(())
 }
 

@@ -16,6 +16,7 @@ use gridvault_tls::{AUTHORITY_FILE, Authority, KEY_FILE, Subject, write_secret};
 use serde::{Deserialize, Serialize};
 
 use super::{ports, process::Process};
+pub use crate::own_folder::{CLIENT_CONFIG, RECORD};
 use crate::{
     authority,
     daemon::{
@@ -25,8 +26,6 @@ use crate::{
     units::Size,
 };
 
-pub const RECORD: &str = "grid.json";
-pub const CLIENT_CONFIG: &str = "client.toml";
 /// The index, among a member's ports, of the port on which the rest of the grid calls it.
 pub const PEER_PORT: usize = 0;
 /// The index, among a node's ports, of the port for clients.

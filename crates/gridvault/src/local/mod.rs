@@ -15,7 +15,6 @@
 mod etcd;
 mod grid;
 mod launch;
-mod own_folder;
 mod ports;
 mod process;
 mod wait;
@@ -27,7 +26,6 @@ use clap::Subcommand;
 use gridvault_protocol::SLOTS;
 use serde::Serialize;
 
-pub use self::own_folder::OwnFolder;
 use self::{
     grid::{Grid, GridOptions, Member, Role},
     process::Process,

@@ -24,7 +24,6 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::{Body, s3_error, service::S3Service};
-use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     time::sleep,
@@ -46,6 +45,7 @@ use crate::memory::RequestMemory;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a client may go without taking any of a reply. The kernel times that: on a slow link, a full socket may take
 /// far longer to have room for the next write.
+#[cfg(target_os = "linux")]
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The longest head, and the most that is read from a socket at once.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -80,8 +80,10 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service, mem
 async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<Permit>) {
     // A failure only makes the connection slower.
     let _ = socket.set_nodelay(true);
-    let Ok(()) = SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT)) else { return };
-    let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32);
+    #[cfg(target_os = "linux")]
+    let Ok(()) = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT)) else { return };
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32);
     let Ok(socket) = tls.accept_with_buffer(socket, UNSENT_BYTES).await else { return };
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES).max_headers(256);

@@ -11,6 +11,7 @@ use anyhow::{Context, bail};
 use gridvault_api::{AdminCommand, AdminReply, DomainInfo};
 use gridvault_client::Client;
 
+#[cfg(target_os = "linux")]
 pub(super) use self::set::describe;
 use crate::connect::GridArgs;
 

@@ -3,9 +3,15 @@
 //! The backup is a process of its own. So however it ends, it holds nothing open when the last script runs, and its failure
 //! is reported.
 
+mod backup;
+#[cfg(target_os = "linux")]
 mod claim;
 pub mod inputs;
+#[cfg(any(windows, test))]
+mod lines;
+#[cfg(target_os = "linux")]
 mod offspring;
+#[cfg_attr(windows, path = "windows.rs")]
 mod steps;
 
 use std::{
@@ -22,9 +28,13 @@ use gridvault_tls::read_small;
 use serde::Deserialize;
 use tokio::time::sleep;
 
+#[cfg(target_os = "linux")]
+use self::claim::Claim;
+#[cfg(windows)]
+use self::steps::Claim;
 use self::{
-    claim::Claim,
-    steps::{Stop, back_up, first_script, last_script},
+    backup::back_up,
+    steps::{Stop, check_script, first_script, last_script},
 };
 use super::target::DomainArg;
 use crate::{Cli, connect::GridArgs, units::Span};
@@ -106,7 +116,7 @@ fn series_among(run: &[String]) -> Option<(usize, &str)> {
 /// Fills in a key, or the name of a series.
 fn fill_in(key: &str) -> anyhow::Result<String> {
     ensure!(!key.starts_with('-'), "in `run`, options come after the key");
-    let key = key.replace("{host}", &nix::unistd::gethostname()?.to_string_lossy());
+    let key = key.replace("{host}", &gridvault_os::host_name()?);
     ensure!(
         !key.contains(['{', '}', '$', '`']),
         "no shell reads the key or the series, and only {{host}} is filled in: {key}"
@@ -116,7 +126,13 @@ fn fill_in(key: &str) -> anyhow::Result<String> {
 
 impl Job {
     fn parse(text: &str, file: &Path) -> anyhow::Result<(Self, Backup)> {
-        let job: Self = toml::from_str(text)?;
+        const QUOTES: &str = "a backslash between double quotes begins an escape; write a path between single quotes";
+        let job: Self = match toml::from_str(text) {
+            Err(mistake) if cfg!(windows) && text.contains('\\') => bail!("{mistake}Note that {QUOTES}"),
+            job => job?,
+        };
+        ensure!(!cfg!(windows) || !job.run.iter().any(|word| word.contains(char::is_control)), QUOTES);
+        job.before.iter().chain(&job.after).try_for_each(|script| check_script(script))?;
         let line = job.command_line(file)?;
         let Cli { command, grid, .. } = Cli::try_parse_from(&line)?;
         let (naming, domain) = match command {

@@ -1,4 +1,4 @@
-//! Runs a job's scripts and its backup, each as a process of its own, and ends them early.
+//! Runs a job's steps on Linux, each as a process of its own, and ends them early.
 
 use std::{
     ffi::OsString,
@@ -10,28 +10,23 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use rustix::process::{Signal, kill_process_group};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    process::{Child, ChildStderr, Command},
+    process::{Child, Command},
     signal::unix::{self, SignalKind},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{claim::Claim, offspring::Offspring};
+use super::{backup::LAST_WORDS_TIMEOUT, claim::Claim, offspring::Offspring};
 use crate::{
     commands::{
         console::note,
         producer::{end_with_this_thread, in_a_new_session, inherit},
         signals::unless_ignored,
     },
-    exit::Passed,
     units::Span,
 };
 
-const MAX_LINE_BYTES: u64 = 64 << 10;
 /// How long a step that has been told to end has before it is killed.
 const GRACE: Duration = Duration::from_secs(20);
-/// How long the backup's last words are awaited. A program that it has started may keep their pipe open.
-const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// All that it starts gets the `claim`, since a dump may run on when the job is killed, and spoil that of the next run.
 pub async fn first_script(text: Option<&str>, claim: &Claim, stop: &mut Stop) -> anyhow::Result<()> {
@@ -96,37 +91,20 @@ fn relay(output: impl Into<Stdio>) -> io::Result<(Child, io::PipeWriter)> {
     Ok((relay.stdin(reader).stdout(output).stderr(Stdio::null()).spawn()?, writer))
 }
 
-/// `inputs` are what the backup reads from its stdin, in place of its configuration and its secret.
-pub async fn back_up(line: &[OsString], inputs: String, stop: &mut Stop) -> anyhow::Result<()> {
-    // The program's file may have been replaced by an upgrade meanwhile.
+/// This program's file may have been replaced by an upgrade meanwhile.
+pub fn this_program(name: &OsString) -> io::Result<Command> {
     let mut program = Command::new("/proc/self/exe");
-    program.arg0(&line[0]).arg("--in-job").args(&line[1..]);
-    let mut backup = start(program.stdin(Stdio::piped()).stderr(Stdio::piped()))?;
-    let mut stdin = backup.stdin.take().context("it has no stdin")?;
-    tokio::spawn(async move { stdin.write_all(inputs.as_bytes()).await });
-    let last_words = tokio::spawn(pass_on(backup.stderr.take().context("it has no stderr")?));
-    let status = stop.wait_for(backup).await?;
-    let last_words = timeout(LAST_WORDS_TIMEOUT, last_words).await.ok().and_then(Result::ok).flatten();
-    let is_printed = last_words.is_some();
-    let why = last_words.unwrap_or_else(|| format!("the backup has ended with {status}"));
-    ensure!(status.success(), Passed { code: status.code().map_or(1, |code| code as u8), why, is_printed });
+    program.arg0(name);
+    Ok(program)
+}
+
+/// Any text is a script to bash.
+pub fn check_script(_: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Copies the backup's messages, and returns the one that says why it has failed.
-async fn pass_on(stderr: ChildStderr) -> Option<String> {
-    let (mut stderr, mut line, mut why) = (BufReader::new(stderr), Vec::new(), None);
-    while (&mut stderr).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
-        let text = String::from_utf8_lossy(line.trim_ascii_end());
-        note(format_args!("{text}"));
-        why = text.strip_prefix("gridvault: ").map(String::from).or(why);
-        line.clear();
-    }
-    why
-}
-
 /// Each step leads a session, so that it can be ended with all that it has started, and waits for no terminal.
-fn start(command: &mut Command) -> io::Result<Child> {
+pub fn start(command: &mut Command) -> io::Result<Child> {
     end_with_this_thread(command.as_std_mut());
     in_a_new_session(command.as_std_mut());
     command.spawn()
@@ -150,7 +128,7 @@ impl Stop {
         futures::future::select_all(self.signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     }
 
-    async fn wait_for(&mut self, mut step: Child) -> anyhow::Result<ExitStatus> {
+    pub async fn wait_for(&mut self, mut step: Child) -> anyhow::Result<ExitStatus> {
         let mut offspring = Offspring::of(step.id().context("it has no process id")? as i32);
         let deadline = self.deadline;
         let why = tokio::select! {

@@ -3,16 +3,15 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use gridvault_directory::OwnStore;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::read_small_text;
-use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
-use super::grid::{CLIENT_CONFIG, RECORD};
+pub const RECORD: &str = "grid.json";
+pub const CLIENT_CONFIG: &str = "client.toml";
 
 /// Recognizes the local grid's folder by its content, so that its path and the client's token do not matter.
 #[derive(Debug)]
@@ -36,6 +35,8 @@ impl OwnStore for OwnFolder {
 
 /// Opens without blocking or following links: any user may have put a pipe there, and the backup must not hang on it.
 fn read_config(path: &Path) -> io::Result<ClientConfig> {
-    let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?;
-    ClientConfig::parse(&read_small_text(file)?)
+    let mut options = File::options();
+    #[cfg(target_os = "linux")]
+    std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, nix::libc::O_NOFOLLOW | nix::libc::O_NONBLOCK);
+    ClientConfig::parse(&read_small_text(options.read(true).open(path)?)?)
 }
