@@ -45,7 +45,8 @@ async fn no_grid_forms_by_itself_and_a_second_tells_no_client_that_its_backup_do
     grid.run_as("db1", "put monday --allow-empty").succeeds();
     let (founder, db1, old) = (config(&grid, "grid/client.toml"), config(&grid, "db1.toml"), grid.names("node"));
     lose_registry_and_add_nodes(&grid, || {
-        assert!(grid.run("get monday --timeout 2s").exits(75).stderr.contains("coordinator form"));
+        let is_told = || grid.run("get monday --timeout 2s").exits(75).stderr.contains("coordinator form");
+        wait_until("a gateway has answered in time", is_told);
         // As a script would that forms the grid at every boot.
         assert!(grid.run(&format!("{FORM} --out grid/client.toml")).exits(1).stderr.contains("coordinator rebuild"));
         assert!(!grid.folder_of("coordinator-1").join("map.register").exists());
