@@ -187,6 +187,7 @@ pub enum AdminCommand {
     },
     /// The feature of [`Level::TRIAL`]. It only counts how often it was given.
     Trial,
+    Sites(crate::SiteCommand),
 }
 
 /// What [`AdminCommand::Set`] changes.
@@ -227,6 +228,7 @@ pub enum Setting {
     Level {
         level: Level,
     },
+    Sites(crate::SiteCommand),
 }
 
 impl AdminCommand {
@@ -250,6 +252,9 @@ impl AdminCommand {
             Self::FreeOrphans => Some(Setting::FreeOrphans),
             Self::DismissLostJobs => Some(Setting::DismissLostJobs),
             Self::RaiseLevel { level } => Some(Setting::Level { level }),
+            Self::Sites(it @ (crate::SiteCommand::Suspend { .. } | crate::SiteCommand::SetDomains(_))) => {
+                Some(Setting::Sites(it))
+            }
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -268,6 +273,7 @@ impl AdminCommand {
             Setting::FreeOrphans => Self::FreeOrphans,
             Setting::DismissLostJobs => Self::DismissLostJobs,
             Setting::Level { level } => Self::RaiseLevel { level },
+            Setting::Sites(command) => Self::Sites(command),
         }
     }
 }
@@ -317,6 +323,9 @@ pub enum AdminReply {
     Upgrade(crate::Upgrade),
     /// The grid's level. An upgrade is done once every supernode has taken it.
     Level(Level),
+    Sites(crate::Sites),
+    Fingerprints(BTreeMap<Domain, u64>),
+    JobRecords(Vec<crate::JobRecord>),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -354,6 +363,7 @@ impl AdminReply {
             Self::Jobs(_) | Self::Steps(_) | Self::HasSealed(_) | Self::Expectations(_) | Self::Merged(_) => true,
             Self::Leaders(_) | Self::Upgrade(_) => true,
             Self::Level(level) => status.supernodes.iter().all(|supernode| supernode.level >= Some(*level)),
+            Self::Sites(_) | Self::Fingerprints(_) | Self::JobRecords(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

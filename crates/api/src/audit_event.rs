@@ -88,6 +88,15 @@ impl Act {
         }
     }
 
+    pub fn concerns(&self, domain: Domain) -> bool {
+        match self {
+            Self::Ordered(AdminCommand::Sites(crate::SiteCommand::SetDomains(all))) => {
+                all.iter().any(|it| it.0 == domain)
+            }
+            _ => self.domain() == Some(domain),
+        }
+    }
+
     /// The domain that the event concerns, if any.
     pub fn domain(&self) -> Option<Domain> {
         match self {

@@ -47,6 +47,8 @@ pub struct Facts {
     /// A hash of the mounts that a directory has, keyed by its secret. Retention compares by it those that have no key, series or
     /// path in common. A backup has none if the one that it was compared with has none, so that it can displace that.
     pub mounts: Option<u64>,
+    /// Set by a writer that has a token of a second grid too. No grid can check it. See [`crate::TwinKey`].
+    pub signature: Option<[u8; 16]>,
 }
 
 impl Facts {

@@ -88,6 +88,10 @@ pub struct Job {
     /// The run that has begun since, if it is running or has failed.
     pub run: Option<Run>,
     pub flag: Option<Flag>,
+    /// Set if its token has a [twin](crate::Twin). What the job has done at the other site is known up to this time, which is 0
+    /// if nothing is.
+    #[serde(default)]
+    pub other_site_ms: Option<u64>,
 }
 
 /// What has become of a job's latest run.

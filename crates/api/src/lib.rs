@@ -25,6 +25,7 @@ pub mod plain;
 mod request;
 mod root;
 mod series;
+mod sites;
 mod status;
 mod stems;
 mod token;
@@ -58,6 +59,7 @@ pub use root::{
     MAX_METADATA_BYTES, RESERVED_KEYS, Root, Shelf, Version, is_under, rfc3339,
 };
 pub use series::Series;
+pub use sites::{InStep, JobRecord, SiteCommand, Sites, SyncMark, Twin, TwinKey};
 pub use status::{
     ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
     SupernodeStatus, Ungoverned, Usage,

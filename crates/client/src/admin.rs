@@ -124,6 +124,9 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         | AdminReply::Steps(_)
         | AdminReply::HasSealed(_)
         | AdminReply::Leaders(_)
+        | AdminReply::Sites(_)
+        | AdminReply::Fingerprints(_)
+        | AdminReply::JobRecords(_)
         | AdminReply::Expectations(_)
         | AdminReply::Upgrade(_)
         | AdminReply::Merged(_) => Vec::new(),

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdminCommand, AdminReply, Error};
+use gridvault_api::{AdminCommand, AdminReply, Error, SiteCommand};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     clock::ClockReading,
@@ -269,6 +269,15 @@ fn apply_command(
             serial.inspect(|serial| Arc::make_mut(&mut map.access).revoke(*serial, time_ms));
             AdminReply::Done
         }
+        AdminCommand::Sites(SiteCommand::Suspend { serials, is_suspended }) => {
+            let time_ms = ClockReading::of_grid(watch.reports.values()).map_or(now_ms, ClockReading::earliest_ms);
+            serials.iter().for_each(|serial| Arc::make_mut(&mut map.access).suspend(*serial, *is_suspended, time_ms));
+            AdminReply::Done
+        }
+        AdminCommand::Sites(SiteCommand::SetDomains(domains)) => {
+            domains.iter().try_for_each(|(domain, changes)| map.change_domain(*domain, changes))?;
+            AdminReply::Done
+        }
         AdminCommand::SetPlacement { number, placement, .. } => {
             Arc::make_mut(&mut map.access).placements.extend(number.map(|domain| (domain, *placement)));
             AdminReply::Done
@@ -302,6 +311,7 @@ fn apply_command(
         AdminCommand::ReportJob(_) | AdminCommand::ListJobs | AdminCommand::DismissJob { .. } => AdminReply::Done,
         AdminCommand::Expect { .. } | AdminCommand::ListExpectations => AdminReply::Done,
         AdminCommand::ReadUpgrade | AdminCommand::AnnounceEndpoint { .. } => AdminReply::Done,
+        AdminCommand::Sites(_) => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             AdminReply::Done

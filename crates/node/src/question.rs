@@ -9,7 +9,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Request,
     access::{ReadDomains, ReadTokens},
-    jobs::{KeptJobs, ReadJobs},
+    jobs::{KeptJobs, ReadFingerprints, ReadJobs, ReadSites},
     leader::{List, LookUp, LookUpAndList},
 };
 
@@ -90,5 +90,25 @@ impl Question for ReadJobs {
             parts: seen.cloned().collect(),
             expectations: roots.jobs.expectations.clone().into_iter().collect(),
         })
+    }
+}
+
+impl Question for ReadSites {
+    fn addressee(&self) -> Leader {
+        self.leader
+    }
+
+    fn answer(&self, roots: &Roots, _: &Tokens, _: &Access) -> Result<Self::Reply> {
+        Ok(roots.jobs.sites.read(self.readable))
+    }
+}
+
+impl Question for ReadFingerprints {
+    fn addressee(&self) -> Leader {
+        self.leader
+    }
+
+    fn answer(&self, roots: &Roots, _: &Tokens, _: &Access) -> Result<Self::Reply> {
+        Ok(roots.fingerprints.clone().into_iter().collect())
     }
 }

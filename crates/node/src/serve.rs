@@ -18,7 +18,7 @@ use gridvault_wire::{
         ReadIdleDomains, ReadTokens, StoreAuditEvents,
     },
     control::{Adopt, Deltas, Echo, Fence, Prepare, Probe, ProbeNodes, SavedMap},
-    jobs::{AskLastNight, ChangeJob, ListFor, ReadJobs},
+    jobs::{AskLastNight, ChangeJob, ListFor, ReadFingerprints, ReadJobs, ReadSites},
     leader::{
         AddHint, Admit, Announce, AskRelease, FindHints, List, ListConfirmed, Locate, LookUp, LookUpAndList, Query,
         Release, Rely, Renew, Suspect, TakeTicket, Unreadable, VoidTickets, Vouch, Write, WriteRoot,
@@ -116,6 +116,8 @@ impl Service for Node {
             AtPeer<List> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadTokens> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadJobs> => |request| self.answer_at_peer(request).await,
+            AtPeer<ReadSites> => |request| self.answer_at_peer(request).await,
+            AtPeer<ReadFingerprints> => |request| self.answer_at_peer(request).await,
             AtPeer<ReadDomains> => |request| self.answer_at_peer(request).await,
 
             Announce => |request| self.leaders.get(request.query.leader)?.announce(request).await,
@@ -151,6 +153,8 @@ impl Service for Node {
             HasSealed => |request| self.leaders.get(request.leader)?.has_sealed(request).await,
             ChangeJob => |request| self.leaders.get(request.leader)?.change_job(request).await,
             ReadJobs => |request| self.leaders.get(request.leader)?.answer(request).await,
+            ReadSites => |request| self.leaders.get(request.leader)?.answer(request).await,
+            ReadFingerprints => |request| self.leaders.get(request.leader)?.answer(request).await,
             AskUsage => |request| Ok(ask_for_usage(&self.coordinators, &request).await?),
             ReadUsage => |request| Ok(self.leaders.read_usage(request)),
             ReadNames => |request| self.leaders.get(request.leader)?.read_names(request),

@@ -20,11 +20,24 @@ pub struct Access {
     pub revoked_ms: BTreeMap<Serial, u64>,
     /// The domains that take no new version. A removal revokes a domain's tokens, but an administrator needs none of them.
     pub removed: BTreeSet<Domain>,
+    /// The tokens that may only read, since their twins have been revoked, and since when. An administrator can undo that.
+    pub suspended_ms: BTreeMap<Serial, u64>,
 }
 
 impl Access {
     pub fn admits(&self, grant: &Grant) -> Result<()> {
         self.admits_token(grant.serial, &grant.name)
+    }
+
+    /// For a token that is otherwise [admitted](Self::admits).
+    pub fn admits_writes_of(&self, grant: &Grant) -> Result<()> {
+        match self.suspended_ms.contains_key(&grant.serial) {
+            true => Err(Error::Denied(format!(
+                "the token {} may only read, since its twin at the other site has been revoked",
+                grant.name
+            ))),
+            false => Ok(()),
+        }
     }
 
     pub fn admits_author_of(&self, audit_event: &AuditEvent) -> Result<()> {
@@ -47,13 +60,22 @@ impl Access {
 
     pub fn revoke(&mut self, serial: Serial, time_ms: u64) {
         if self.revoked.insert(serial) {
-            self.revoked_ms.insert(serial, time_ms);
+            self.revoked_ms.insert(serial, self.suspended_ms.remove(&serial).unwrap_or(time_ms));
         }
     }
 
-    /// Whether the version was on probation when its token was revoked.
+    pub fn suspend(&mut self, serial: Serial, is_suspended: bool, time_ms: u64) {
+        if is_suspended && !self.revoked.contains(&serial) {
+            self.suspended_ms.entry(serial).or_insert(time_ms);
+        } else {
+            self.suspended_ms.remove(&serial);
+        }
+    }
+
+    /// Whether the version was on probation when its token was revoked or suspended.
     pub fn disowns(&self, root: &gridvault_api::Root) -> bool {
-        self.revoked_ms.get(&root.token).is_some_and(|time_ms| root.is_on_probation(*time_ms))
+        let since_ms = self.revoked_ms.get(&root.token).or_else(|| self.suspended_ms.get(&root.token));
+        since_ms.is_some_and(|time_ms| root.is_on_probation(*time_ms))
     }
 
     pub fn disown(&self, root: &mut gridvault_api::Root) {
@@ -66,6 +88,7 @@ impl Access {
         for (serial, time_ms) in &other.revoked_ms {
             self.revoked_ms.entry(*serial).and_modify(|ours| *ours = *time_ms.min(ours)).or_insert(*time_ms);
         }
+        other.suspended_ms.iter().for_each(|(serial, time_ms)| self.suspend(*serial, true, *time_ms));
         let known: BTreeSet<_> = self.audit_events.iter().map(|audit_event| audit_event.id).collect();
         self.audit_events.extend(other.audit_events.iter().filter(|it| !known.contains(&it.id)).cloned());
     }

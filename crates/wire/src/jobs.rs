@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::{AuditEvent, DomainFigures, Expectation, Grant, LastNight, ListRequest, Listing, Serial};
+use gridvault_api::{AuditEvent, DomainFigures, Expectation, Grant, LastNight, ListRequest, Listing, Serial, Sites};
 use gridvault_block::Domain;
 use gridvault_protocol::{
     map::Leader,
@@ -19,6 +19,10 @@ requests! {
     213: AskLastNight => LastNight, on Background;
     214: ListFor => Listing, on Background;
     215: AskFigures => Vec<DomainFigures>, on Background;
+    220: ReadSites => Sites, on Ask;
+    221: AtPeer<ReadSites> => Sites, on Ask;
+    222: ReadFingerprints => Vec<(Domain, u64)>, on Ask;
+    223: AtPeer<ReadFingerprints> => Vec<(Domain, u64)>, on Ask;
 }
 
 /// It is sent to the leader of the change's home.
@@ -42,6 +46,19 @@ pub struct ReadJobs {
 pub struct KeptJobs {
     pub parts: Vec<Arc<JobPart>>,
     pub expectations: BTreeMap<Serial, Expectation>,
+}
+
+/// It is sent to the leader of the supernode that stores the tokens. The reply has the twins and the marks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSites {
+    pub leader: Leader,
+    pub readable: Domain,
+}
+
+/// Asks any leader for its part of [`gridvault_api::SiteCommand::ListFingerprints`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFingerprints {
+    pub leader: Leader,
 }
 
 /// A coordinator has no gateway. For its metrics and its page it asks any node for all jobs.

@@ -317,6 +317,9 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::HasSealed(_)
         | AdminReply::Leaders(_)
         | AdminReply::Upgrade(_)
+        | AdminReply::Sites(_)
+        | AdminReply::Fingerprints(_)
+        | AdminReply::JobRecords(_)
         | AdminReply::Expectations(_)
         | AdminReply::WouldAbandon(_) => false,
     }

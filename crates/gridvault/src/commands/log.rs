@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::bail;
-use gridvault_api::{Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, rfc3339};
+use gridvault_api::{Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, SiteCommand, rfc3339};
 use serde_json::json;
 
 use super::{
@@ -50,7 +50,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         after = last.id;
         for AuditEvent { id, by, serial, act } in &audit_events {
             let is_chosen = args.by.as_ref().is_none_or(|chosen| chosen == by)
-                && scope.domain.is_none_or(|chosen| act.domain() == Some(chosen));
+                && scope.domain.is_none_or(|chosen| act.concerns(chosen));
             // What was dropped may have been anybody's.
             if !is_chosen && !matches!(act, Act::Dropped { .. }) {
                 continue;
@@ -112,6 +112,20 @@ fn describe(act: &Act) -> String {
         Act::Ordered(AdminCommand::DismissJob { key, .. }) => format!("dismissed the job {}", shown(key)),
         Act::Ordered(AdminCommand::DismissLostJobs) => "dismissed the jobs that an abandonment has lost".into(),
         Act::Ordered(AdminCommand::RaiseLevel { level }) => format!("finished the upgrade to level {level}"),
+        Act::Ordered(AdminCommand::Sites(SiteCommand::Pair { name, .. })) => {
+            format!("noted that {name} has a twin at another site")
+        }
+        Act::Ordered(AdminCommand::Sites(SiteCommand::Suspend { serials, is_suspended })) => {
+            let verb = if *is_suspended { "stopped" } else { "resumed" };
+            format!("{verb} the writes of the tokens with the serial numbers {}", json!(serials))
+        }
+        Act::Ordered(AdminCommand::Sites(SiteCommand::SetDomains(domains))) => {
+            let chosen = domains.iter().map(|(domain, changes)| {
+                let changes = Vec::from_iter(changes.iter().map(super::domain::describe));
+                format!("for domain {}, {}", domain.0, changes.join(", and "))
+            });
+            format!("chose in a sync: {}", Vec::from_iter(chosen).join("; "))
+        }
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -96,6 +96,10 @@ impl AdminCommands<'_> {
             AdminCommand::RevokeToken { name, serial } => return self.revoke_token(name, serial).await,
             AdminCommand::RemoveDomain { domain, number } => self.remove_domain(domain, number).await,
             AdminCommand::NameDomain { domain, number } => self.name_domain(domain, number).await,
+            AdminCommand::Sites(command) => self.about_sites(command).await,
+            AdminCommand::Set { setting: Setting::Sites(command), ticket } => {
+                return self.set_for_sites(command, ticket).await;
+            }
             AdminCommand::Set { mut setting, ticket } => {
                 if let Setting::Placement { domain, number, .. } | Setting::Domain { domain, number, .. } = &mut setting
                 {
@@ -178,7 +182,7 @@ impl AdminCommands<'_> {
 
     /// The command and its audit event enter the map together. The event is then stored in a chain, so that gateways with
     /// an older map show it too. If that fails, the coordinator will store it.
-    async fn submit_audited(&self, command: AdminCommand) -> Result<AdminReply> {
+    pub(super) async fn submit_audited(&self, command: AdminCommand) -> Result<AdminReply> {
         let audit_event = self.audit_event(command.clone().without_ticket()).await?;
         let reply = self.submit(Some(audit_event.clone()), command).await?;
         // Nothing has changed, so there is nothing to log.
@@ -236,7 +240,7 @@ impl AdminCommands<'_> {
     }
 
     /// Takes the salts that `changes` ask for from domains that have been removed, once those have no blocks (R23).
-    async fn make_way_for(&self, changes: &[DomainChange]) -> Result<()> {
+    pub(super) async fn make_way_for(&self, changes: &[DomainChange]) -> Result<()> {
         if changes.contains(&DomainChange::Reset) {
             return Err(Error::Invalid("only a removed domain is reset".into()));
         }

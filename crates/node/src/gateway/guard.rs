@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use gridvault_api::{
     Action, AdminApi, AdminCommand, AdminReply, AdmitOutcome, Answer, BlockApi, Error, Gate, Grant, GridInfo, GridTime,
     IsAwaited, Key, ListRequest, Listing, NewBlock, Pace, QueryIntent, ReadIntent, Reserve, Result, Retention, Role,
-    Root, RootRequest, RootTicket, Serial, Series, Status, StoredBlock, Token, TokenKey, Version, WriteIntent,
+    Root, RootRequest, RootTicket, Serial, Series, SiteCommand, Status, StoredBlock, Token, TokenKey, Version,
+    WriteIntent,
 };
 use gridvault_block::{Address, Block, Epoch, Receipt};
 
@@ -70,9 +71,13 @@ impl Guard {
         self.grant().and_then(|grant| grant.require(Role::Read, "read backups").map(|()| grant))
     }
 
+    fn writer(&self) -> Result<&Grant> {
+        self.0.router.map.current()?.access.admits_writes_of(self.grant()?).map(|()| &*self.0.grant)
+    }
+
     /// Receipts hold back garbage collection, so a caller that may only read gets no receipts.
     fn may_store(&self) -> Result<()> {
-        self.grant()?.require(Role::Append, "store backups")
+        self.writer()?.require(Role::Append, "store backups")
     }
 }
 
@@ -148,7 +153,7 @@ impl BlockApi for Guard {
         mut request: RootRequest,
         is_awaited: IsAwaited<'_>,
     ) -> Result<Option<Root>> {
-        let grant = self.grant()?;
+        let grant = self.writer()?;
         if request.displaces_versions()
             && let Err(denied) = grant.may_delete(&request.key)
         {
@@ -230,10 +235,21 @@ impl AdminApi for Guard {
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
-        if matches!(command, AdminCommand::ListDomains | AdminCommand::ListJobs | AdminCommand::ReadTrail(_)) {
+        if matches!(
+            command,
+            AdminCommand::ListDomains
+                | AdminCommand::ListJobs
+                | AdminCommand::ReadTrail(_)
+                | AdminCommand::Sites(SiteCommand::Read)
+        ) {
             self.reader()?;
+        } else if let AdminCommand::Sites(SiteCommand::NoteSync(_)) = &command {
+            // A mark speaks of the keys of every prefix.
+            let grant = self.grant()?;
+            grant.may_name("")?;
+            (grant.role != Role::Copy).then(|| grant.require(Role::DomainAdmin, "note a sync")).transpose()?;
         } else if let AdminCommand::BeginPlain { key, .. } = &command {
-            self.grant()?.may_retain(key)?;
+            self.writer()?.may_retain(key)?;
         } else if command == AdminCommand::ListLeaders {
             self.grant()?.require(Role::Append, "write blocks")?;
         } else if let AdminCommand::ReportJob(report) = &command {

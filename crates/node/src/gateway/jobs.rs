@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::try_join4, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join5, stream};
 use gridvault_api::{
     AdminCommand, AdminReply, AuditEvent, Error, Expectation, JobReport, Key, LastNight, Result, Run, Serial,
 };
@@ -55,7 +55,7 @@ impl AdminCommands<'_> {
         self.change_job(JobChange::Add(JobPart { dismissed_ms: through_ms, ..blank }), Some(audit_event)).await
     }
 
-    async fn change_job(&self, change: JobChange, audit_event: Option<AuditEvent>) -> Result<AdminReply> {
+    pub async fn change_job(&self, change: JobChange, audit_event: Option<AuditEvent>) -> Result<AdminReply> {
         let request = |leader| ChangeJob {
             leader,
             by: self.grant.clone(),
@@ -75,27 +75,33 @@ impl AdminCommands<'_> {
     /// every supernode answers, since a missing part could hide a failure.
     pub async fn last_night(&self) -> Result<LastNight> {
         let (router, grant) = (self.router, self.grant.clone());
-        let now_ms = router.retries().run(|| async {
-            let peers = peers_of(supernode_of(&*router.map.current()?, &ADMIN_ADDRESS)?);
-            Ok(median_time_ms(&router.rpc, &router.coordinators, &peers).await?)
-        });
         let kept = router.retries().run(|| self.kept_jobs());
-        let (now_ms, (kept, lacks_jobs), mut tokens, domains) =
-            try_join4(now_ms, kept, self.tokens(None), self.domains()).await?;
+        let (now_ms, (kept, lacks_jobs), mut tokens, domains, sites) =
+            try_join5(self.time_of_jobs_ms(), kept, self.tokens(None), self.domains(), self.sites()).await?;
         tokens.retain(|it| grant.readable().sees(it.grant.domain));
         tokens.retain(|it| grant.prefix.is_empty() || it.grant.serial == grant.serial);
         let map = router.map.current()?;
         let judge = move || {
             let expectations = &kept.iter().flat_map(|it| it.expectations.clone()).collect();
             let domain_names = &domains.into_iter().map(|(name, info)| (info.number, name)).collect();
-            let judge = Judge { now_ms, tokens: &tokens, expectations, domain_names, settings: &map.domains };
+            let judge =
+                Judge { now_ms, tokens: &tokens, expectations, domain_names, settings: &map.domains, sites: &sites };
             judge.judge(kept.iter().flat_map(|it| &it.parts).map(|part| &**part))
         };
         Ok(LastNight { lacks_jobs, ..self.host.compute(judge).await })
     }
 
+    pub async fn time_of_jobs_ms(&self) -> Result<u64> {
+        let router = self.router;
+        let read = || async {
+            let peers = peers_of(supernode_of(&*router.map.current()?, &ADMIN_ADDRESS)?);
+            Ok(median_time_ms(&router.rpc, &router.coordinators, &peers).await?)
+        };
+        router.retries().run(read).await
+    }
+
     /// Also returns whether some may be missing.
-    async fn kept_jobs(&self) -> Result<(Vec<KeptJobs>, bool)> {
+    pub async fn kept_jobs(&self) -> Result<(Vec<KeptJobs>, bool)> {
         let (map, asker) = (self.router.map.current()?, Asker::new(self.router, self.grant));
         let read = |leader| ReadJobs { leader, readable: Some(self.grant.readable()) };
         let asks = Vec::from_iter(map.supernodes.values().map(|supernode| asker.ask(&map, supernode, read)));

@@ -28,6 +28,7 @@ mod roll_scope;
 mod router;
 mod scatter;
 mod sightings;
+mod sites;
 mod status_poll;
 mod successors;
 mod tickets;

@@ -299,7 +299,7 @@ impl Sequencer {
         {
             request.doom(removed);
         }
-        Ok(access.admits(by)?)
+        Ok(access.admits(by).and_then(|()| access.admits_writes_of(by))?)
     }
 
     /// Appends a batch to all 12 peers. Only then applies it to `state` and publishes the result, so that nothing is

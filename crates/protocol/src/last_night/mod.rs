@@ -5,7 +5,9 @@ mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridvault_api::{Backup, Expectation, Flag, Grant, Issued, Job, JobReport, JobState, LastNight, Role, Run, Serial};
+use gridvault_api::{
+    Backup, Expectation, Flag, Grant, Issued, Job, JobRecord, JobReport, JobState, LastNight, Role, Run, Serial, Sites,
+};
 use gridvault_block::Domain;
 
 use crate::{domains::Domains, state::JobPart};
@@ -25,6 +27,7 @@ pub struct Judge<'a> {
     pub expectations: &'a BTreeMap<Serial, Expectation>,
     pub domain_names: &'a BTreeMap<Domain, String>,
     pub settings: &'a Domains,
+    pub sites: &'a Sites,
 }
 
 impl Judge<'_> {
@@ -38,7 +41,7 @@ impl Judge<'_> {
             whole.absorb(&part);
             whole.home = if is_stated { part.home } else { whole.home };
         }
-        let mut jobs = Vec::new();
+        let (mut jobs, synced_ms) = (Vec::new(), self.sites.synced_ms(true));
         for Issued { grant, .. } in self.tokens.iter().filter(|token| !token.revoked) {
             let expectation = self.expectations.get(&grant.serial).copied().unwrap_or_default();
             let wholes = by_token.remove(&grant.serial).into_iter().flatten();
@@ -49,7 +52,9 @@ impl Judge<'_> {
                 own.push(self.idle(grant, grant.domain, expectation.every, expectation.set_ms));
             }
             own.sort_by_key(Job::rank);
-            jobs.extend(own.into_iter().take(MAX_JOBS_OF_A_TOKEN));
+            let twin = self.sites.twins.get(&grant.serial);
+            let other_site_ms = twin.map(|twin| synced_ms.get(&(grant.domain, twin.grid)).copied().unwrap_or(0));
+            jobs.extend(own.into_iter().take(MAX_JOBS_OF_A_TOKEN).map(|job| Job { other_site_ms, ..job }));
         }
         LastNight { time_ms: self.now_ms, jobs, lacks_jobs: false }
     }
@@ -93,11 +98,33 @@ impl Judge<'_> {
 
     /// A client that is killed or cut off reports no failure.
     fn unless_silent(&self, run: Run) -> Run {
-        let pause = JobReport::pause_after(Duration::from_millis(run.heard_ms.saturating_sub(run.began_ms)));
-        let is_silent = Duration::from_millis(self.now_ms.saturating_sub(run.heard_ms)) > 3 * pause;
-        let silence = is_silent.then(|| "the client has fallen silent in the middle of the backup".into());
+        let silence =
+            is_silent(&run, self.now_ms).then(|| "the client has fallen silent in the middle of the backup".into());
         Run { failure: run.failure.or(silence), ..run }
     }
+}
+
+fn is_silent(run: &Run, now_ms: u64) -> bool {
+    let pause = JobReport::pause_after(Duration::from_millis(run.heard_ms.saturating_sub(run.began_ms)));
+    Duration::from_millis(now_ms.saturating_sub(run.heard_ms)) > 3 * pause
+}
+
+/// One record of each job, for another site. A run that is still going is left out, since it would seem to fall silent there.
+pub fn records_of<'a>(parts: impl IntoIterator<Item = &'a JobPart>, now_ms: u64) -> Vec<JobRecord> {
+    let mut wholes = BTreeMap::<_, JobPart>::new();
+    for part in parts.into_iter().map(|part| part.as_of(now_ms)) {
+        let whole = wholes.entry(part.id.clone()).or_insert_with(|| part.clone());
+        whole.home = if part.heard_ms() > whole.heard_ms() { part.home } else { whole.home };
+        whole.absorb(&part);
+    }
+    let record = |mut whole: JobPart| {
+        let last = whole.backups.first().copied();
+        whole
+            .run
+            .take_if(|run| last.is_some_and(|it| ends(it, run)) || run.failure.is_none() && !is_silent(run, now_ms));
+        (whole.used_ms() > 0).then(|| whole.into())
+    };
+    wholes.into_values().filter_map(record).collect()
 }
 
 /// See [`Job::is_stated`].

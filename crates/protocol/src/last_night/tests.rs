@@ -23,6 +23,7 @@ fn judged(now_ms: u64, parts: &[JobPart]) -> Vec<Job> {
         expectations: &[(Serial(0), Expectation { every: Some(Duration::from_secs(26 * 3600)), set_ms: 1 })].into(),
         domain_names: &BTreeMap::new(),
         settings: &Domains::default(),
+        sites: &Sites::default(),
     };
     judge.judge(parts).jobs
 }

@@ -5,12 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Facts, Key, Result, Root, Run, Serial};
+use gridvault_api::{Backup, Error, Expectation, Facts, JobRecord, Key, Result, Root, Run, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::ADMIN_ADDRESS;
+use super::{ADMIN_ADDRESS, SiteChange, SiteTable};
 use crate::{prefix::Prefix, usage::is_a_backup};
 
 /// Some 400 jobs with short keys. Beyond this, those that a token has used least lately become one, its [`OTHERS`].
@@ -56,6 +56,9 @@ pub enum JobChange {
         every: Option<Duration>,
         was_set_ms: u64,
     },
+    /// What another site knows. Unlike in `Add`, its backups do not end a run of this site.
+    Copy(JobPart),
+    Site(SiteChange),
 }
 
 impl JobChange {
@@ -66,7 +69,29 @@ impl JobChange {
 
     /// The address whose supernode takes the change.
     pub fn home(&self) -> Address {
-        if let Self::Add(part) = self { part.home } else { ADMIN_ADDRESS }
+        if let Self::Add(part) | Self::Copy(part) = self { part.home } else { ADMIN_ADDRESS }
+    }
+}
+
+impl From<JobRecord> for JobPart {
+    fn from(JobRecord { token, domain, name, home, mut backups, run, first_ms, dismissed_ms }: JobRecord) -> Self {
+        backups.truncate(BACKUPS_KEPT);
+        Self { id: JobId { name: name.into(), domain, token }, home, backups, run, first_ms, dismissed_ms }
+    }
+}
+
+impl From<JobPart> for JobRecord {
+    fn from(JobPart { id, home, backups, run, first_ms, dismissed_ms }: JobPart) -> Self {
+        Self {
+            token: id.token,
+            domain: id.domain,
+            name: id.name.to_string(),
+            home,
+            backups,
+            run,
+            first_ms,
+            dismissed_ms,
+        }
     }
 }
 
@@ -140,7 +165,7 @@ impl JobPart {
         Self { id: JobId { name: OTHERS.into(), ..self.id.clone() }, backups, dismissed_ms: 0, ..self.clone() }
     }
 
-    fn used_ms(&self) -> u64 {
+    pub(crate) fn used_ms(&self) -> u64 {
         self.heard_ms().max(self.dismissed_ms)
     }
 
@@ -158,6 +183,8 @@ pub struct Jobs {
     token_bytes: OrdMap<Serial, u64>,
     /// Empty except in the supernode that keeps the tokens.
     pub expectations: OrdMap<Serial, Expectation>,
+    /// Likewise.
+    pub sites: SiteTable,
     /// See [`crate::manifest::Record::RecallJobs`].
     pub are_recalled: bool,
 }
@@ -175,6 +202,12 @@ impl Jobs {
     pub(super) fn change(&mut self, change: &JobChange, time_ms: u64) -> Result<bool> {
         match *change {
             JobChange::Add(ref part) => self.add(part.clone(), time_ms),
+            JobChange::Copy(ref part) => {
+                let mut part = part.as_of(time_ms);
+                self.remove(&part.id).inspect(|old| part.absorb(&old.as_of(time_ms)));
+                self.add(part, time_ms);
+            }
+            JobChange::Site(ref change) => self.sites.change(change, time_ms),
             JobChange::Expect { token, every, was_set_ms } => {
                 let old = self.expectations.get(&token).copied().unwrap_or_default();
                 if old.set_ms != was_set_ms {
@@ -192,11 +225,12 @@ impl Jobs {
         self.parts.contains_key(id)
     }
 
-    /// The changes that would carry these jobs through an abandonment: the schedules, and then the parts that were used
+    /// The changes that would carry these jobs through an abandonment: the schedules and twins, and then the parts that were used
     /// least lately.
     pub fn as_changes(&self) -> Vec<JobChange> {
         let expected = self.expectations.iter().filter(|(_, it)| it.every.is_some());
         let expected = expected.map(|(&token, it)| JobChange::Expect { token, every: it.every, was_set_ms: 0 });
+        let expected = expected.chain(self.sites.pairs().map(JobChange::Site));
         let mut parts = Vec::from_iter(self.parts());
         // A job whose keys vary has parts in other supernodes too.
         parts.sort_by_key(|part| (part.id.name.contains('*'), part.used_ms()));
@@ -259,7 +293,7 @@ impl Jobs {
         let whole = std::mem::take(self);
         self.are_recalled = whole.are_recalled;
         if prefix.contains(&ADMIN_ADDRESS) {
-            self.expectations = whole.expectations.clone();
+            (self.expectations, self.sites) = (whole.expectations.clone(), whole.sites.clone());
         }
         whole.into_parts().filter(|part| prefix.contains(&part.home)).for_each(|part| self.insert(part));
     }

@@ -21,6 +21,7 @@ mod requests;
 mod root_state;
 pub(crate) mod roots;
 mod rows;
+mod sites;
 mod sums;
 mod table;
 #[cfg(test)]
@@ -47,6 +48,7 @@ pub use self::{
     root_state::RootState,
     roots::{Decision, Roots, Stamp},
     rows::StateRow,
+    sites::{SiteChange, SiteTable},
     sums::{Container, Recount},
     table::Segments,
     tokens::{ADMIN_ADDRESS, Tokens},
@@ -173,6 +175,8 @@ impl State {
             Record::FreeTokens { revoked, domains } => {
                 self.tokens.free(revoked, domains);
                 revoked.iter().for_each(|token| _ = self.roots.jobs.expectations.remove(token));
+                revoked.iter().for_each(|token| _ = self.roots.jobs.sites.twins.remove(token));
+                self.roots.jobs.sites.forget(domains);
             }
             Record::AuditEvents(audit_events) => {
                 audit_events.iter().for_each(|audit_event| self.roots.audit_events.add(audit_event.clone()))

@@ -45,6 +45,7 @@ use self::{
 use super::{AuditEvents, Hints, KeySizes, Requests, filtered, root_bytes};
 use crate::{
     access::Access,
+    checksum,
     prefix::Prefix,
     usage::{Amounts, Tally, is_a_backup},
 };
@@ -89,6 +90,9 @@ pub struct Roots {
     deleted_originals: Tombstones,
     #[serde(skip)]
     pub(crate) usage: Tally,
+    /// For each domain, the sum of a hash of each live version. A sync looks only at the domains in which this has changed.
+    #[serde(skip)]
+    pub fingerprints: OrdMap<Domain, u64>,
     #[serde(skip)]
     name_changes: NameChanges,
     #[serde(skip)]
@@ -387,6 +391,11 @@ impl Roots {
     }
 
     fn count_usage(&mut self, root: &Root, change: i64) {
+        if !root.is_unfinished() {
+            let sum = self.fingerprints.remove(&root.domain).unwrap_or(0);
+            let sum = sum.wrapping_add(fingerprint(root).wrapping_mul(change.cast_unsigned()));
+            self.fingerprints.extend((sum != 0).then_some((root.domain, sum)));
+        }
         let step = if change > 0 { Tenants::add } else { Tenants::remove };
         let history = self.keys.get_mut(&root.key).filter(|_| is_a_backup(root));
         let is_only_version = history.is_some_and(|history| step(&mut history.tenants, root.domain));
@@ -430,7 +439,7 @@ impl Roots {
         self.sizes = KeySizes::default();
         self.changes = filtered(&self.changes, |(key, _), _| ours(key));
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
-        (self.logical_bytes, self.root_bytes, self.usage) = Default::default();
+        (self.logical_bytes, self.root_bytes, self.usage, self.fingerprints) = Default::default();
         self.requests.retain(|key, _| ours(key));
         self.unfinished = filtered(&self.unfinished, |(key, _), _| ours(key));
         for tombstones in [&mut self.deleted_copies, &mut self.deleted_originals] {
@@ -441,6 +450,14 @@ impl Roots {
         self.jobs.narrow(prefix);
         self.hints.retain(|stem| prefix.contains(stem));
     }
+}
+
+/// Covers all that can change in a version and matters to a sync.
+fn fingerprint(root: &Root) -> u64 {
+    let flags = [root.facts.is_disowned, root.facts.awaits_source, root.has_own_hold, root.was_locked_later];
+    let (id, flags) = (u128::from_le_bytes(root.id.0), u32::from_le_bytes(flags.map(u8::from)));
+    let fields = [id as u64, (id >> 64) as u64, root.version.0, root.locked_until_ms, root.held_until_ms, flags.into()];
+    checksum::xxh3_64_with_seed(&root.annotation, checksum::xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
 }
 
 /// Up to a page and one more of the entries of `table` that `request` asks for, as roots.

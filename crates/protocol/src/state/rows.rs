@@ -7,7 +7,7 @@ use gridvault_api::{Expectation, Level, Serial};
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
-use super::{Container, Damage, JobPart, State, roots::RootRow, trails::TrailRow};
+use super::{Container, Damage, JobPart, SiteChange, State, roots::RootRow, trails::TrailRow};
 use crate::{
     manifest::{ContainerId, PossibleHolders},
     map::Position,
@@ -28,6 +28,7 @@ pub enum StateRow {
     Level(Level),
     /// [`Self::Container`] as the trial level has changed it.
     TrialContainer(Container, ContainerId),
+    Site(SiteChange),
 }
 
 impl State {
@@ -48,6 +49,7 @@ impl State {
             .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
             .chain(converts_through.map(StateRow::ConvertsThrough))
             .chain((level > Level::FIRST).then_some(StateRow::Level(level)))
+            .chain(jobs.sites.rows().into_iter().map(StateRow::Site))
             .chain(jobs.into_parts().map(StateRow::Job))
             .chain(std::mem::take(&mut self.trails).into_rows().map(StateRow::Trail))
             .chain(containers.map(container_row))
@@ -66,6 +68,7 @@ impl State {
             StateRow::Trail(row) => self.trails.restore(row),
             StateRow::ConvertsThrough(position) => self.converts_through = position,
             StateRow::JobsAreRecalled => self.roots.jobs.are_recalled = true,
+            StateRow::Site(row) => self.roots.jobs.sites.change(&row, u64::MAX),
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),
             StateRow::Level(level) => self.level = level,

@@ -1,0 +1,103 @@
+//! What the supernode that keeps the tokens knows of other sites: twins, and the marks that syncs have left.
+
+use std::collections::BTreeMap;
+
+use gridvault_api::{Serial, SiteCommand, Sites, SyncMark, Twin};
+use gridvault_block::Domain;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// A record of the log, and a row of a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteChange {
+    Pair(Serial, Twin),
+    Marks(Vec<SyncMark>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SiteTable {
+    pub(super) twins: OrdMap<Serial, Twin>,
+    /// By domain and source.
+    marks: OrdMap<(Domain, [u8; 16]), SyncMark>,
+}
+
+impl SiteTable {
+    /// A mark that comes late undoes no newer one. One from after `now_ms` was dated by wrong clocks, and gives way to any.
+    pub(super) fn change(&mut self, change: &SiteChange, now_ms: u64) {
+        match change {
+            SiteChange::Pair(token, twin) => _ = self.twins.insert(*token, *twin),
+            SiteChange::Marks(marks) => {
+                for mark in marks {
+                    let (name, time_ms) = ((mark.domain, mark.source.0), mark.time_ms.min(now_ms));
+                    if self.marks.get(&name).is_none_or(|old| old.time_ms <= time_ms || old.time_ms > now_ms) {
+                        self.marks.insert(name, SyncMark { time_ms, ..*mark });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, domains: &[Domain]) {
+        let gone = domains.iter().flat_map(|domain| self.marks_of(*domain)).map(|it| (it.domain, it.source.0));
+        Vec::from_iter(gone).iter().for_each(|name| _ = self.marks.remove(name));
+    }
+
+    pub(super) fn pairs(&self) -> impl Iterator<Item = SiteChange> {
+        self.twins.iter().map(|(token, twin)| SiteChange::Pair(*token, *twin))
+    }
+
+    pub(super) fn rows(&self) -> Vec<SiteChange> {
+        let marks = Vec::from_iter(self.marks.values().copied());
+        self.pairs().chain(marks.chunks(SiteCommand::MAX_ITEMS / 10).map(|it| SiteChange::Marks(it.to_vec()))).collect()
+    }
+
+    fn marks_of(&self, domain: Domain) -> impl Iterator<Item = &SyncMark> {
+        self.marks.range((domain, [0; 16])..=(domain, [u8::MAX; 16])).map(|(_, mark)| mark)
+    }
+
+    /// All twins, and the marks of one domain or of all.
+    pub fn read(&self, readable: Domain) -> Sites {
+        let of_grids = BTreeMap::from_iter(self.marks_of(Domain::ANY).map(|mark| (mark.grid, mark.time_ms)));
+        let dated = |mark: &SyncMark| {
+            let confirmed_ms = mark.in_step.and(of_grids.get(&mark.grid).copied()).unwrap_or(0);
+            SyncMark { time_ms: mark.time_ms.max(confirmed_ms), ..*mark }
+        };
+        let marks = match readable {
+            Domain::ANY => self.marks.values().map(dated).collect(),
+            domain => self.marks_of(domain).map(dated).collect(),
+        };
+        Sites { twins: self.twins.clone().into_iter().collect(), marks, ..Sites::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::InStep;
+    use gridvault_block::Salt;
+
+    use super::*;
+
+    #[test]
+    fn a_run_dates_only_the_domains_that_are_in_step_and_no_late_or_misdated_mark_stays() {
+        let in_step = Some(InStep { state: 1, until_ms: 2, deletions: false, returns: true });
+        let mark = |domain, time_ms, in_step| SyncMark {
+            domain,
+            grid: 7,
+            source: Salt([1; 16]),
+            time_ms,
+            has_jobs: true,
+            in_step,
+        };
+        let (good, behind, mut table) = (Domain(1), Domain(2), SiteTable::default());
+        let mut note = |marks: &[SyncMark], now_ms| {
+            table.change(&SiteChange::Marks(marks.to_vec()), now_ms);
+            let mut restored = SiteTable::default();
+            table.rows().iter().for_each(|row| restored.change(row, u64::MAX));
+            assert_eq!(restored, table);
+            [good, behind].map(|domain| table.read(domain).synced_ms(true)[&(domain, 7)])
+        };
+        assert_eq!(note(&[mark(good, 10, in_step), mark(behind, 10, None), mark(Domain::ANY, 20, None)], 25), [20, 10]);
+        assert_eq!(note(&[mark(good, 5, None), mark(behind, 999, None)], 30), [20, 30]);
+        assert_eq!(note(&[mark(behind, 12, None)], 15), [20, 12]);
+    }
+}
