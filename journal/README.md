@@ -389,3 +389,6 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 4041 [The night after the first changes to disks, batches and slow nodes](4041-the-night-after-the-first-changes.md)
 - 4160 [The night on separate machines](4160-the-night-on-separate-machines.md)
 - 4191 [One stream waited for its writes](4191-one-stream-waited-for-its-writes.md)
+- 4280 [A backup turns to a standby](4280-a-backup-turns-to-a-standby.md)
+- 4281 [Settings and jobs at a second site](4281-settings-and-jobs-at-a-second-site.md)
+- 4282 [A sync skips what has not changed](4282-a-sync-skips-what-has-not-changed.md)

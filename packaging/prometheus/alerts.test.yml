@@ -306,7 +306,15 @@ tests:
       - { series: 'gridvault_sync_lag_seconds{job="sync",instance="a"}', values: 42000+60x40 }
       - { series: 'gridvault_sync_lag_seconds{job="sync",instance="b"}', values: 20x40 }
       - { series: 'up{job="sync",instance="c"}', values: 1x9 0x30 }
+      - { series: 'gridvault_sync_waiting_changes{job="sync",instance="a"}', values: 2x40 }
+      - { series: 'gridvault_sync_waiting_changes{job="sync",instance="b"}', values: 0x40 }
     alert_rule_test:
+      - eval_time: 30m
+        alertname: GridvaultSyncChangesWait
+        exp_alerts:
+          - exp_labels: { job: sync, instance: a, severity: warning }
+            exp_annotations:
+              summary: Changes wait for the second grid's administrator. `gridvault sync --settings` lists them.
       - eval_time: 30m
         alertname: GridvaultSyncBehind
         exp_alerts:

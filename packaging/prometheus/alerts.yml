@@ -227,6 +227,13 @@ groups:
         annotations:
           summary: The second grid has not been up to date for 12 hours. The sync's log says why.
 
+      - alert: GridvaultSyncChangesWait
+        expr: gridvault_sync_waiting_changes > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Changes wait for the second grid's administrator. `gridvault sync --settings` lists them.
+
       - alert: GridvaultSyncNotScraped
         expr: up{job=~"sync.*"} == 0
         for: 15m

@@ -14,6 +14,10 @@ impl Day {
     pub fn of(time_ms: u64) -> Self {
         Self((time_ms / (24 * 3600 * 1000)).try_into().unwrap_or(u16::MAX))
     }
+
+    pub fn start_ms(self) -> u64 {
+        u64::from(self.0) * 24 * 3600 * 1000
+    }
 }
 
 /// Describes a set of versions. The sums wrap around.

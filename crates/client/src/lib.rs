@@ -31,6 +31,7 @@ mod sealer;
 mod sealing;
 mod series;
 mod session;
+mod sites;
 mod splice;
 mod subtrees;
 mod sync;
@@ -62,7 +63,7 @@ pub use put::{
 pub use reporting::Naming;
 pub use roots::{Change, RequestName};
 pub use sealing::Sealing;
-pub use sync::{SyncOptions, SyncProgress, Synced};
+pub use sync::{SyncOptions, SyncProgress, SyncWindow, Synced};
 pub use tree::{Child, Part};
 pub use upload::OptionalReads;
 
@@ -74,6 +75,7 @@ pub struct Client {
     options: Options,
     sealing: Option<Sealing>,
     own_token: Option<gridvault_api::Serial>,
+    twin_key: Option<gridvault_api::TwinKey>,
     writes: Arc<Pacing>,
     reads: Arc<Pacing>,
 }
@@ -133,6 +135,7 @@ impl Client {
             options,
             sealing: None,
             own_token: None,
+            twin_key: None,
             writes: Pacing::on_trial().into(),
             reads: Arc::default(),
         }
@@ -144,7 +147,12 @@ impl Client {
         &self,
         connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
     ) -> Self {
-        Self { gateways: Arc::new(self.gateways.sibling(Arc::new(connect))), own_token: None, ..self.clone() }
+        Self {
+            gateways: Arc::new(self.gateways.sibling(Arc::new(connect))),
+            own_token: None,
+            twin_key: None,
+            ..self.clone()
+        }
     }
 
     /// Returns the configured gateways, followed by those that the grid reports, unless `discover` is off.

@@ -95,8 +95,8 @@ impl Client {
 
     pub(crate) fn believes_lists_of(&self, root: &Root) -> bool {
         let believes =
-            |it: &Sealing| it.token.is_none_or(|own| root.is_written_by(own)) && it.secret.unseal(root).is_ok();
-        let is_own = self.own_token.is_some_and(|own| root.is_written_by(own));
+            |it: &Sealing| it.token.is_none_or(|own| self.has_written(root, own)) && it.secret.unseal(root).is_ok();
+        let is_own = self.own_token.is_some_and(|own| self.has_written(root, own));
         self.sealing.as_ref().map_or(is_own && root.facts.has_deltas && root.facts.seal.is_none(), believes)
     }
 
@@ -104,13 +104,13 @@ impl Client {
         Packer { salt, secret: self.secret().cloned() }
     }
 
-    /// Seals a new version of `key`, if this client has a secret.
+    /// Seals a new version of `key`, if this client has a secret, and signs it if it has a standby.
     pub(crate) fn seal(&self, key: &Key, salt: Salt, time_ms: u64, retention: Retention) -> Retention {
-        let Some(secret) = self.secret() else { return retention };
+        let Some(secret) = self.secret() else { return self.sign(key, salt, retention) };
         let Retention { receipt, facts, metadata, .. } = retention;
         let (address, bytes) = (receipt.address, receipt.subtree.bytes);
         let mut root = Root { salt, address, bytes, facts, metadata, ..Root::blank(key.clone()) };
         secret.seal(&mut root, time_ms);
-        Retention { facts: root.facts, metadata: root.metadata, ..retention }
+        self.sign(key, salt, Retention { facts: root.facts, metadata: root.metadata, ..retention })
     }
 }

@@ -39,6 +39,10 @@ impl Client {
         let of_token = async {
             match self.execute(AdminCommand::BeginPlain { key: key.clone(), is_meant: false }).await? {
                 AdminReply::HasSealed(None) => Ok(()),
+                // At its other site, this client is not new.
+                AdminReply::HasSealed(Some(Sealer::OtherToken)) if self.is_known_as_plain().await? => {
+                    self.mean_plain_text(key).await
+                }
                 AdminReply::HasSealed(Some(Sealer::OtherToken)) => {
                     refusal("this token is new, and a backup of another that may write this key is sealed".into())
                 }

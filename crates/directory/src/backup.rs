@@ -208,7 +208,7 @@ impl Backup<'_> {
         let offered = unfinished.chain(&named).chain(bases);
         let series = offered.filter(|root| is_directory(root) && (root.key == *self.key || root.series == series));
         let usable = series.filter(|root| !read_all && (put.is_resumable || !root.is_unfinished()));
-        let mut own = usable.filter(|root| token.is_none_or(|token| root.is_written_by(token)));
+        let mut own = usable.filter(|root| token.is_none_or(|token| client.has_written(root, token)));
         Ok(match own.find_map(|root| Some((root, Trust::of(client, root)?))) {
             Some((root, _)) if put.whole && root.facts.has_deltas => None,
             Some((root, trust)) => {

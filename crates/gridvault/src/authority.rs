@@ -83,6 +83,8 @@ pub fn config(authority: &Authority, token: Option<Token>, gateways: Vec<String>
         limit: None,
         threads: None,
         secret: None,
+        standby: None,
+        is_at_standby: false,
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     num::NonZero,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -45,6 +45,10 @@ pub struct GridArgs {
     /// Take the configuration and the secret from stdin, as `job` gives them to its backup
     #[arg(long, hide = true)]
     pub in_job: bool,
+
+    /// Whether the command has gone to the first of two sites.
+    #[arg(skip)]
+    pub has_unused_standby: OnceLock<bool>,
 
     #[command(flatten)]
     pub secret: crate::secret::SecretArgs,
@@ -92,6 +96,11 @@ impl GridArgs {
         self.connect(config, |pass| pass.within(domain), traffic)
     }
 
+    pub fn credentials(&self, config: &ClientConfig) -> anyhow::Result<ClientCredentials> {
+        let config = ClientConfig { limit: self.limit.clone().or(config.limit.clone()), ..config.clone() };
+        config.credentials().context("cannot use the client's configuration")
+    }
+
     fn connect(
         &self,
         config: &ClientConfig,
@@ -105,9 +114,8 @@ impl GridArgs {
             ..Options::default()
         };
         self.threads.map_or(config.threads, NonZero::new).into_iter().for_each(gridvault_os::limit_threads);
-        let config = ClientConfig { limit: self.limit.clone().or(config.limit.clone()), ..config.clone() };
-        let pass = adjust(config.credentials().context("cannot use the client's configuration")?);
-        Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
+        let pass = adjust(self.credentials(config)?);
+        Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic).with_twin_key(config.twin_key()))
     }
 }
 

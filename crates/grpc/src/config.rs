@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use gridvault_api::{Grant, Token};
+use gridvault_api::{Grant, Token, TwinKey};
 use gridvault_block::Domain;
 use gridvault_tls::{Connector, read_small_text};
 use hyper::header::HeaderValue;
@@ -35,6 +35,22 @@ pub struct ClientConfig {
     pub threads: Option<std::num::NonZero<usize>>,
     /// The file with the secret that seals this client's backups. A relative path begins at the configuration's folder.
     pub secret: Option<PathBuf>,
+    /// The other of two sites, from `token create --standby`.
+    pub standby: Option<OtherSite>,
+    /// The sites have [changed places](Self::turned), so `standby` is the first one.
+    #[serde(skip)]
+    pub is_at_standby: bool,
+}
+
+/// Its fields are like those of [`ClientConfig`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OtherSite {
+    pub gateways: Vec<String>,
+    #[serde(default = "on")]
+    pub discover: bool,
+    pub token: Token,
+    pub authority: String,
 }
 
 fn on() -> bool {
@@ -103,7 +119,29 @@ impl ClientConfig {
             let why = error.message().split('"').next().unwrap_or_default().trim();
             io::Error::other(format!("it is not a client's configuration: line {line}: {why}"))
         })?;
-        if config.gateways.is_empty() { Err(io::Error::other("it names no gateways")) } else { Ok(config) }
+        match &config.standby {
+            _ if config.gateways.is_empty() => Err(io::Error::other("it names no gateways")),
+            Some(standby) if standby.gateways.is_empty() => Err(io::Error::other("its standby names no gateways")),
+            Some(_) if config.site().is_none() => Err(io::Error::other("it has a standby, but no token of its own")),
+            _ => Ok(config),
+        }
+    }
+
+    /// This site, as another configuration would name it. `None` if it has no tokens.
+    pub fn site(&self) -> Option<OtherSite> {
+        let (token, authority) = (self.token.clone()?, self.authority.clone()?);
+        Some(OtherSite { gateways: self.gateways.clone(), discover: self.discover, token, authority })
+    }
+
+    /// The same client's configuration for its other site, if it has one.
+    pub fn turned(&self) -> Option<Self> {
+        let OtherSite { gateways, discover, token, authority } = self.standby.clone()?;
+        let (token, authority, is_at_standby) = (Some(token), Some(authority), !self.is_at_standby);
+        Some(Self { gateways, discover, token, authority, standby: self.site(), is_at_standby, ..self.clone() })
+    }
+
+    pub fn twin_key(&self) -> Option<TwinKey> {
+        Some(TwinKey::of([self.token.as_ref()?, &self.standby.as_ref()?.token]))
     }
 
     /// The grant that the token claims, unverified.
@@ -111,9 +149,10 @@ impl ClientConfig {
         Token::stated_grant(&self.token.as_ref()?.id).ok()
     }
 
-    /// The configuration as TOML, including the secret token.
+    /// The configuration as TOML, including the secret tokens, and with the first site first.
     pub fn text(&self) -> io::Result<String> {
-        toml::to_string_pretty(self).map_err(io::Error::other)
+        toml::to_string_pretty(self.turned().filter(|_| self.is_at_standby).as_ref().unwrap_or(self))
+            .map_err(io::Error::other)
     }
 
     pub fn credentials(&self) -> io::Result<ClientCredentials> {

@@ -27,7 +27,7 @@ mod streams;
 
 use std::time::Duration;
 
-pub use config::{ClientConfig, ClientCredentials};
+pub use config::{ClientConfig, ClientCredentials, OtherSite};
 pub use limit::Limit;
 pub use remote::Remote;
 pub use server::serve;

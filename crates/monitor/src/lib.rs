@@ -74,5 +74,7 @@ pub struct SyncReadings {
     pub copied_versions: u64,
     /// In the last run.
     pub failed_versions: u64,
+    /// Of settings, for the target's administrator.
+    pub waiting_changes: u64,
     pub sent_bytes: u64,
 }

@@ -60,7 +60,8 @@ impl Client {
     /// Only a version that `token` wrote counts, if the grid has tokens. Otherwise an attacker who forged one backup could
     /// choose the unchanged content of all later ones, long after being revoked.
     pub async fn name_bitmaps(&self, prefix: String, base: &Key, token: Option<Serial>) -> Result<Bitmaps> {
-        let newest = self.newest_own(base).await?.filter(|root| token.is_none_or(|token| root.is_written_by(token)));
+        let newest =
+            self.newest_own(base).await?.filter(|root| token.is_none_or(|token| self.has_written(root, token)));
         let is_cut_alike = |it: &Checkpoint| it.mean_leaf_bytes == self.options.chunking.mean_leaf_bytes() as u64;
         let previous = newest.and_then(|root| Checkpoint::of(self, &root).filter(is_cut_alike).map(|it| (root, it)));
         let new = u128::from(self.host.random()) << 64 | u128::from(self.host.random());

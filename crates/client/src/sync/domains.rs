@@ -2,20 +2,25 @@
 
 use std::{collections::BTreeMap, pin::pin};
 
-use futures::{TryStreamExt, future::try_join};
+use futures::{FutureExt, TryStreamExt, future::try_join};
 use gridvault_api::{AdminCommand, AdminReply, DomainInfo, DomainSettings, Shelf};
 use gridvault_block::Domain;
 
 use super::{Run, invalid, listing::tombstones, plan::comes_from, source::Source};
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 impl Client {
     /// The domains that the token sees. `None` if the supernode that keeps their names stays down.
     pub async fn domains_unless_down(&self) -> Result<Option<BTreeMap<String, DomainInfo>>> {
+        self.unless_down(list(self)).await?.filter(|it| !matches!(it, Err(Error::TimedOut(_)))).transpose()
+    }
+
+    /// Waits for work that needs every supernode. `None` if one stays down.
+    pub async fn unless_down<T>(&self, work: impl Future<Output = T>) -> Result<Option<T>> {
         let source = Source::new(self);
         tokio::select! {
             biased;
-            domains = source.unless_down(list(self)) => domains,
+            outcome = source.unless_down(work.map(Ok)) => outcome,
             error = source.watch() => Err(error),
         }
     }

@@ -40,6 +40,7 @@ impl Run<'_> {
             source.iter().filter(|(day, originals)| !target.get(day).is_some_and(|it| it.covers(originals)));
         let emptied = target.iter().filter(|(day, _)| self.options.deletions && !source.contains_key(day));
         let awaiting = target.range(..=self.last_day_to_vouch_for()).filter(|(_, copies)| copies.awaits_source);
+        self.note_awaiting(target.iter().filter(|(_, copies)| copies.awaits_source).map(|(day, _)| *day));
         // No days at all would stand for every day.
         let days =
             BTreeSet::from_iter(differing.chain(emptied).chain(awaiting).map(|(day, _)| *day).chain([Day(u16::MAX)]));

@@ -7,13 +7,22 @@ use gridvault_api::{self as api, Root};
 use gridvault_block::Address;
 
 use super::{Run, Synced, each, trees::Tree, unfinished::Unfinished};
-use crate::{Error, Result, Wholeness, session::Session};
+use crate::{Client, Error, Result, Wholeness, session::Session};
+
+impl Client {
+    /// Whether some block of the grid may be lost, by evidence from after this call (R10).
+    pub async fn may_lack_blocks(&self) -> Result<bool> {
+        match check(self, &[]).await {
+            Err(Error::Refused(api::Error::Lost(_))) => Ok(true),
+            nothing_is_lost => nothing_is_lost.map(|()| false),
+        }
+    }
+}
 
 impl Run<'_> {
     pub async fn mend(&self) -> Result<()> {
-        match self.check(&[]).await {
-            Err(Error::Refused(api::Error::Lost(_))) => {}
-            nothing_is_lost => return nothing_is_lost,
+        if !self.options.mends || !self.target.may_lack_blocks().await? {
+            return Ok(());
         }
         let listed = self.list(BTreeSet::new()).await?;
         let at_source = BTreeSet::from_iter(listed.source.iter().map(|root| root.address));
@@ -27,12 +36,10 @@ impl Run<'_> {
     async fn mend_one(&self, root: &Root) -> Result<Option<Synced>> {
         self.options.progress.due.add(root.bytes);
         Tree::new(self, root, &Unfinished::new(false)).copy().await?;
-        self.check(&[root.address]).await.map(|()| Some(Synced::Mended(root.clone())))
+        check(self.target, &[root.address]).await.map(|()| Some(Synced::Mended(root.clone())))
     }
+}
 
-    async fn check(&self, tops: &[Address]) -> Result<()> {
-        Session::new(self.target)
-            .check(None, |gateway| async move { gateway.check(tops.to_vec(), &|| true).await })
-            .await
-    }
+async fn check(client: &Client, tops: &[Address]) -> Result<()> {
+    Session::new(client).check(None, |gateway| async move { gateway.check(tops.to_vec(), &|| true).await }).await
 }

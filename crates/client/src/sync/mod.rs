@@ -62,7 +62,22 @@ pub struct SyncOptions {
     pub target_prefix: String,
     /// The limit that the connections have been given, if any. It only sizes the calls.
     pub bytes_per_second: Option<u64>,
+    /// Look for versions that the target has lost blocks of. Turn it off if [`Client::may_lack_blocks`] has just said no,
+    /// since that question takes up to a second.
+    pub mends: bool,
+    /// One that is shared with the syncs of other domains.
+    pub window: Option<SyncWindow>,
     pub progress: Arc<SyncProgress>,
+}
+
+/// Bounds the memory and the calls of the syncs that share it.
+#[derive(Clone, Debug)]
+pub struct SyncWindow(Arc<Window>);
+
+impl SyncWindow {
+    pub fn new(target: &Client, bytes_per_second: Option<u64>) -> Self {
+        Self(Window::new(target.options.window_bytes, bytes_per_second).into())
+    }
 }
 
 impl Default for SyncOptions {
@@ -77,6 +92,8 @@ impl Default for SyncOptions {
             merged_annotation: |_, copy, _| (copy.annotation.clone(), copy.held_until_ms),
             target_prefix: String::new(),
             bytes_per_second: None,
+            mends: true,
+            window: None,
             progress,
         }
     }
@@ -152,7 +169,7 @@ struct Run<'a> {
     options: &'a SyncOptions,
     report: &'a dyn Fn(Synced),
     receipts: Arc<ReceiptTable>,
-    window: Window,
+    window: Arc<Window>,
     /// Those of the target's domain.
     settings: DomainSettings,
     /// The keys that have an unfinished root at the target.
@@ -161,12 +178,14 @@ struct Run<'a> {
     has_left_out: Cell<bool>,
     /// The target has refused one as it does if its quota is used up.
     may_be_full: Cell<bool>,
+    /// The source's time at which the next probation may end.
+    due_ms: Cell<u64>,
 }
 
 impl Client {
     /// Copies the versions of this client's domain that the domain of `target` lacks, and tells `report` of each. Fails only
-    /// if either grid cannot be used at all.
-    pub async fn sync_to(&self, target: &Client, options: &SyncOptions, report: &dyn Fn(Synced)) -> Result<()> {
+    /// if either grid cannot be used at all. Returns the source's time at which a probation may give another run more to do.
+    pub async fn sync_to(&self, target: &Client, options: &SyncOptions, report: &dyn Fn(Synced)) -> Result<u64> {
         let unfinished = target.list_unfinished(&options.prefix).map_ok(|root| root.key);
         let (from, to, resumed) = try_join3(self.grid_info(), target.grid_info(), unfinished.try_collect()).await?;
         let settings = domains::settings_of(target, to.domain).await?;
@@ -176,8 +195,9 @@ impl Client {
         if from.grid == 0 || to.grid == 0 {
             return Err(invalid("one of the grids runs a release that knows no copies; upgrade it"));
         }
-        let (source, receipts, window) =
-            (Source::new(self), Arc::default(), Window::new(target.options.window_bytes, options.bytes_per_second));
+        let SyncWindow(window) =
+            options.window.clone().unwrap_or_else(|| SyncWindow::new(target, options.bytes_per_second));
+        let (source, receipts) = (Source::new(self), Arc::default());
         let run = Run {
             source,
             target,
@@ -192,10 +212,11 @@ impl Client {
             resumed,
             has_left_out: Cell::default(),
             may_be_full: Cell::default(),
+            due_ms: u64::MAX.into(),
         };
         tokio::select! {
             biased;
-            outcome = run.all().boxed_local() => outcome,
+            outcome = run.all().boxed_local() => outcome.map(|()| run.due_ms.get()),
             error = run.source.watch() => Err(error),
             error = keep_receipts_valid(target, &run.receipts) => Err(error),
         }
@@ -215,6 +236,7 @@ impl Run<'_> {
         let deleted = self.deleted_at_source(&orphans).await?;
         let (doomed, lacking): (_, Vec<_>) = orphans.into_iter().cloned().partition(|copy| deleted.contains(&copy.id));
         let doomed = self.doom(doomed, &mut listed).await?;
+        self.note_probations(&listed.source);
         try_join(self.copy(&mut listed), self.mend()).await?;
         if lacks_a_salt {
             let why = "the target's domain takes no copies of this one; see `gridvault domain set --copies-from`";

@@ -82,12 +82,30 @@ impl Run<'_> {
         // A tombstone that has forgotten its writer cannot tell of a revocation.
         let originals = listed.source.iter().chain(buried.iter().filter(|tombstone| tombstone.by_append));
         let passed = BTreeSet::from_iter(originals.filter(|it| has_passed(it, self.heard_ms)).map(|it| it.id));
+        self.note_probations(&buried);
+        self.note_awaiting(listed.target.iter().filter(|it| it.facts.awaits_source).map(|it| Day::of(it.began_ms)));
         due.retain(|copy| passed.contains(&copy.id));
         let vouch = async |copy: &Root| {
             let vouched = self.amend(copy, Amendment { vouches: true, ..unchanged(copy) }).await;
             self.settle_update(copy, vouched.map(|()| None))
         };
         each(&due, |copy| vouch(copy).boxed_local()).await
+    }
+
+    /// Notes when the first of these originals will pass its probation.
+    pub fn note_probations(&self, originals: &[Root]) {
+        let pending = originals.iter().filter(|it| it.is_on_probation(self.heard_ms) && !it.facts.is_disowned);
+        self.note_due(pending.map(|it| it.arrived_ms));
+    }
+
+    /// The same for copies that began on these days, whose originals need not be listed yet.
+    pub fn note_awaiting(&self, days: impl Iterator<Item = Day>) {
+        self.note_due(days.filter(|day| *day > self.last_day_to_vouch_for()).map(Day::start_ms));
+    }
+
+    fn note_due(&self, starts_ms: impl Iterator<Item = u64>) {
+        let ends_ms = starts_ms.map(|start_ms| start_ms.saturating_add(PROBATION.as_millis() as u64));
+        self.due_ms.set(ends_ms.fold(self.due_ms.get(), u64::min));
     }
 
     /// No version that began on a later day has passed its probation.

@@ -21,6 +21,7 @@ const LINK_PERMITS: usize = 1 << 12;
 
 type Memory = Option<OwnedSemaphorePermit>;
 
+#[derive(Debug)]
 pub(super) struct Window {
     memory_bytes: usize,
     /// A block stays in memory until its children are stored. So each height has its own memory, or parents could take all
@@ -106,6 +107,7 @@ impl Window {
 }
 
 /// The calls to one grid.
+#[derive(Debug)]
 struct Link {
     bytes: usize,
     /// Only the first in line works out its share, since the pacing may change while it waits.

@@ -11,6 +11,7 @@ use super::{
     exclusions::{ExclusionArgs, report_unused},
     put::{VersionArgs, done, lock, print_summary, show, summary},
     stalls::unless_stalled,
+    standby,
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, own_folder::OwnFolder};
@@ -57,8 +58,8 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key).as_ref()).await?;
-    args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
+    standby::back_up(grid, &args.domain, args.version.job(&args.key), async |scope, _| store(grid, scope, &args).await)
+        .await
 }
 
 async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {

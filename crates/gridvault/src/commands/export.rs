@@ -77,8 +77,10 @@ async fn put_with_hook(
     read_all: bool,
     options: PutOptions,
 ) -> anyhow::Result<StoredDisk> {
-    // A hook removes the stale bitmaps with this prefix, and so leaves those of a backup to another grid alone.
-    let grid = config.token.as_ref().and_then(|token| token.stated_grid());
+    // A hook removes the stale bitmaps with this prefix, and so leaves those of a backup to another grid alone. Those of
+    // a standby are the first site's own.
+    let home = config.standby.as_ref().filter(|_| config.is_at_standby).map(|home| &home.token);
+    let grid = home.or(config.token.as_ref()).and_then(|token| token.stated_grid());
     let prefix = format!("gridvault-{:016x}-", grid.unwrap_or(0));
     let (base, token) = (options.base.as_ref().unwrap_or(key), config.grant().map(|grant| grant.serial));
     let mut bitmaps = client.name_bitmaps(prefix.clone(), base, token).await?;

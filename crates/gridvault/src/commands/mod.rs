@@ -28,11 +28,13 @@ mod put;
 mod release;
 mod remains;
 mod remove;
+mod rerun;
 mod restore;
 mod roll;
 pub mod signals;
 mod sparse;
 pub mod stalls;
+mod standby;
 #[cfg(target_os = "linux")]
 mod status;
 mod steady;
@@ -42,6 +44,8 @@ mod sync;
 mod target;
 #[cfg(target_os = "linux")]
 mod token;
+#[cfg(target_os = "linux")]
+mod twin;
 mod upgrade;
 mod verify;
 
@@ -112,6 +116,20 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, grid: &GridArgs) -> anyhow::Result<()> {
+        let only_reads = !matches!(
+            self,
+            Self::Put(_)
+                | Self::Backup(_)
+                | Self::Job(_)
+                | Self::Rm(_)
+                | Self::Lock(_)
+                | Self::Release(_)
+                | Self::Expire(_)
+        );
+        self.dispatch(grid).await.map_err(|error| if only_reads { standby::advise(grid, error) } else { error })
+    }
+
+    async fn dispatch(self, grid: &GridArgs) -> anyhow::Result<()> {
         match self {
             Self::Put(args) => put::run(grid, args).await,
             Self::Get(args) => get::run(grid, args).await,

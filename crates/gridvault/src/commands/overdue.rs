@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use gridvault_api::{AdminCommand, Error, Flag, Job, Run, rfc3339};
+use gridvault_api::{AdminCommand, Error, Flag, Group, Job, Run, rfc3339};
 use gridvault_client::Client;
 use serde_json::json;
 
@@ -68,6 +68,17 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
          that lasts for minutes with a coordinator, they are lost: check `gridvault overdue --all` and `gridvault token \
          list` against your own records, and then run `gridvault overdue --dismiss-lost`"
     );
+    let others = Vec::from_iter(last_night.jobs.iter().filter_map(|job| job.other_site_ms));
+    if let Some(&oldest_ms) = others.iter().min() {
+        note(format_args!(
+            "{} can also back up at another site. {}, so run this there too",
+            count(others.len(), "job"),
+            match oldest_ms {
+                0 => "What some have done there is unknown until an administrator's sync brings it".into(),
+                _ => format!("What they have done there is known up to {}", rfc3339(oldest_ms)),
+            }
+        ));
+    }
     if last_night.jobs.iter().all(|job| job.every_seconds.is_none()) {
         note("No token is expected to back up, so none can be overdue; see `gridvault token set --expect-every`");
     }
@@ -102,6 +113,7 @@ fn object(job: &Job) -> serde_json::Value {
         "overdue": overdue, "expect_every_seconds": job.every_seconds, "state": state, "flag": flag,
         "version": last.map(|last| last.version), "bytes": last.map(|last| last.bytes),
         "began": run.as_ref().map(|run| rfc3339(run.began_ms)), "failure": run.as_ref().map(|run| &run.failure),
+        "has_twin": job.other_site_ms.is_some(), "other_site_known": job.other_site_ms.filter(|ms| *ms > 0).map(rfc3339),
     })
 }
 
@@ -118,7 +130,13 @@ fn row(job: &Job) -> Vec<String> {
         Flag::FarSmaller => "far smaller than the one before".to_owned(),
     });
     let usual = if job.last.is_some() { "done" } else { "no recent backup" };
-    let state = [overdue, flag, run].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
+    let elsewhere =
+        job.other_site_ms.filter(|_| job.overdue || job.is_in(Group::Failed)).map(|time_ms| match time_ms {
+            0 => "unless it has backed up at its other site".to_owned(),
+            _ => format!("unless it has backed up at its other site since {}", rfc3339(time_ms)),
+        });
+    let state =
+        [overdue, flag, run, elsewhere].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"));
     vec![
         job.token.clone(),
         job.domain.clone(),

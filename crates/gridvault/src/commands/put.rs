@@ -22,8 +22,10 @@ use super::{
     console::{self, named, note, pace, shown, size},
     export::{ExportArgs, StoredDisk},
     producer::Producer,
+    rerun::Rerun,
     sparse::SparseFile,
     stalls::{touch, unless_stalled},
+    standby,
     steady::{SecondReading, Steady},
     target::{DomainArg, Scope},
 };
@@ -119,19 +121,6 @@ pub struct VersionArgs {
 }
 
 impl VersionArgs {
-    /// Keeps the grid's record of the job. A heal is no backup, and has none.
-    pub async fn reporting(
-        &self,
-        client: &Client,
-        key: &Key,
-        work: impl Future<Output = anyhow::Result<()>>,
-    ) -> anyhow::Result<()> {
-        match self.job(key) {
-            Some(job) => client.reporting(&job, work).await,
-            None => work.await,
-        }
-    }
-
     /// The name under which a failure is reported.
     pub fn job(&self, key: &Key) -> Option<Naming> {
         self.healed(key).is_none().then(|| self.naming(key))
@@ -187,9 +176,13 @@ impl VersionArgs {
     }
 
     pub async fn options(&self, client: &Client, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
+        let replace = self.replace && !config.is_at_standby;
+        if self.replace && !replace {
+            note("warning: the standby's token deletes nothing, so the older versions stay there");
+        }
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
-            let allowed = if self.replace {
+            let allowed = if replace {
                 super::remove::check_permission(client, config, key).await
             } else {
                 grant.may_retain(key)
@@ -214,16 +207,17 @@ impl VersionArgs {
             started: Some(started),
             cache: if self.read_all || heal.is_some() { None } else { cache(client).await },
             whole: self.whole || self.replace || self.read_all || heal.is_some(),
+            // The standby may have given that number to another version.
+            base_version: self.base_version.filter(|_| heal.is_some() || !config.is_at_standby).map(Version),
             heal,
             is_resumable: true,
             began,
             uptime: Some(gridvault_os::uptime),
-            replace: self.replace,
+            replace,
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
             series: self.series.clone(),
             base: self.base(client, key).await.with_context(|| format!("cannot store {}", shown(key)))?,
-            base_version: self.base_version.map(Version),
             ..PutOptions::default()
         })
     }
@@ -245,11 +239,16 @@ fn ask_the_time(client: &Client, key: &Key, started: tokio::time::Instant) -> Ar
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_to_back_up(grid, args.version.job(&args.key).as_ref()).await?;
-    args.version.reporting(&scope.client.clone(), &args.key, store(grid, scope, &args)).await
+    let store = async |scope, rerun: &Rerun| store(grid, scope, &args, rerun).await;
+    standby::back_up(grid, &args.domain, args.version.job(&args.key), store).await
 }
 
-async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
+async fn store(
+    grid: &GridArgs,
+    Scope { config, client, traffic, .. }: Scope,
+    args: &Args,
+    rerun: &Rerun,
+) -> anyhow::Result<()> {
     let options = args.version.options(&client, &config, &args.key).await?;
     let done = done(&options);
     let started = Instant::now();
@@ -260,7 +259,7 @@ async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, ar
         let trouble = args.version.check_start(&stored.root).err().or(trouble);
         (stored, Some(read_bytes), trouble)
     } else {
-        let (stored, trouble) = put_input(grid, &client, args, options).await?;
+        let (stored, trouble) = put_input(grid, &client, args, options, rerun).await?;
         (stored, None, trouble)
     };
 
@@ -284,10 +283,11 @@ async fn put_input(
     client: &Client,
     args: &Args,
     options: PutOptions,
+    rerun: &Rerun,
 ) -> anyhow::Result<(Stored, Option<anyhow::Error>)> {
     let (name, timeout) = (args.file.as_deref().unwrap_or("stdin".as_ref()), client.options().timeout);
     let (file, producer) = match args.command.split_first() {
-        Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
+        Some((program, arguments)) => rerun.start(program, arguments).map(|(output, it)| (output, Some(it)))?,
         None => {
             let path = args.file.clone();
             (touch(name, timeout, move || open(path.as_deref())).await?, None)
@@ -296,7 +296,14 @@ async fn put_input(
     let look = move || Ok((file.is_terminal(), Steady::new(&file)?, About::of(&file)?, start_if_seekable(&file), file));
     let (is_terminal, steady, about, start, file) =
         touch(name, timeout, look).await.context("cannot look at the input")?;
+    // The writer of a named pipe ends when that is closed, while stdin stays open.
+    if producer.is_none() && start.is_none() && !args.reads_stdin() {
+        rerun.note_input(&file);
+    }
     args.version.check_secret(grid, client, &args.key).await?;
+    if args.reads_stdin() {
+        rerun.note_input(&file);
+    }
     if is_terminal {
         let end = if cfg!(windows) { "Ctrl-Z" } else { "Ctrl-D" };
         note(format_args!("Storing what you type as {}. End with {end}, or give up with Ctrl-C.", shown(&args.key)));

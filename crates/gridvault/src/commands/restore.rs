@@ -89,7 +89,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let privileges = match args.set_id {
         Some(SetId::Keep) => Privileges::Keep,
         Some(SetId::Drop) => Privileges::Drop,
-        None if root.is_written_by(scope.config.grant().map_or(root.token, |grant| grant.serial)) => Privileges::Keep,
+        None if client.has_written(&root, scope.config.grant().map_or(root.token, |grant| grant.serial)) => {
+            Privileges::Keep
+        }
         None => Privileges::Refuse,
     };
     let options = RestoreOptions { privileges, delete: args.delete.then_some(own_folder as _) };

@@ -2,15 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version, rfc3339};
 use gridvault_block::Domain;
-use gridvault_client::Client;
+use gridvault_client::{Client, Sealing};
 use gridvault_grpc::{ClientConfig, Traffic};
 
 use super::{
     console::{named, note, shown},
-    domain,
+    domain, standby,
 };
 use crate::{connect::GridArgs, moment::parse_moment};
 
@@ -23,6 +23,10 @@ pub struct DomainArg {
     // which is otherwise refused (journal 070). The gain was not measured.
     #[arg(long, value_name = "D")]
     domain: Option<String>,
+    /// Go to the standby of the client's configuration, which may lack the newest versions
+    // Off by default, since only a backup can turn without a wrong answer. Use it while the first site is down (journal 4280).
+    #[arg(long)]
+    standby: bool,
 }
 
 #[derive(clap::Args)]
@@ -111,6 +115,7 @@ fn refuse_marker(root: Root) -> gridvault_client::Result<Root> {
 }
 
 /// A command's connection to the grid, and the domain in which it acts.
+#[derive(Clone)]
 pub struct Scope {
     pub config: ClientConfig,
     /// Acts in the domain of `--domain`, if that was given.
@@ -122,11 +127,12 @@ pub struct Scope {
     /// The domain that was named.
     pub domain: Option<Domain>,
     sees_all_domains: bool,
+    sealing: Option<Sealing>,
 }
 
 impl DomainArg {
     pub fn named(domain: &str) -> Self {
-        Self { domain: Some(domain.into()) }
+        Self { domain: Some(domain.into()), standby: false }
     }
 
     pub async fn connect(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
@@ -144,10 +150,19 @@ impl DomainArg {
         grid: &GridArgs,
         job: Option<&gridvault_client::Naming>,
     ) -> anyhow::Result<Scope> {
-        let scope = Scope::open(grid, grid.config()?)?;
+        let scope = self.open(grid, grid.config()?)?;
         // An administrator's token does not tell whose job it is, so that failure shows in the default domain.
         let own = job.map(|job| (job, scope.client.clone()));
-        let scope = match (self.enter(grid, scope).await, own) {
+        let entering = async {
+            match job {
+                None => standby::greet(&scope).await?,
+                // Its token has only one domain, which is checked once the backup knows its site.
+                Some(_) if scope.config.standby.is_some() && !self.standby => return Ok(scope),
+                Some(_) => {}
+            }
+            self.enter(grid, scope).await
+        };
+        let scope = match (entering.await, own) {
             (failure @ Err(_), Some((job, client))) => client.reporting(job, async { failure }).await?,
             (scope, _) => scope?,
         };
@@ -156,20 +171,31 @@ impl DomainArg {
             (failure @ Err(_), Some(job)) => client.reporting(job, async { failure }).await?,
             (sealing, _) => sealing?,
         };
-        Ok(Scope { client: client.with_sealing(sealing), ..scope })
+        Ok(Scope { client: client.with_sealing(sealing.clone()), sealing, ..scope })
     }
 
     pub async fn connect_with(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
-        self.enter(grid, Scope::open(grid, config)?).await
+        let scope = self.open(grid, config)?;
+        standby::greet(&scope).await?;
+        self.enter(grid, scope).await
     }
 
-    async fn enter(&self, grid: &GridArgs, scope: Scope) -> anyhow::Result<Scope> {
+    fn open(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
+        grid.has_unused_standby.get_or_init(|| config.standby.is_some() && !self.standby);
+        let no_standby = "the client's configuration has no standby; see `gridvault token create --standby`";
+        Scope::open(grid, if self.standby { config.turned().context(no_standby)? } else { config })
+    }
+
+    pub async fn enter(&self, grid: &GridArgs, scope: Scope) -> anyhow::Result<Scope> {
         let Some(name) = &self.domain else { return Ok(scope) };
         let Some(&domain) = scope.domains().await?.get(name) else {
             // Only an administrator may learn which domains exist, so any other token is told that it is not allowed.
             scope.config.grant().map_or(Ok(()), |grant| grant.require(Role::Admin, "act in another domain"))?;
             bail!("there is no domain named {name:?}; see `gridvault domain list`");
         };
+        if !scope.sees_all_domains {
+            return Ok(Scope { domain: Some(domain), ..scope });
+        }
         let client = grid.client_within(&scope.config, domain, scope.traffic.clone())?;
         Ok(Scope { client, domain: Some(domain), sees_all_domains: false, ..scope })
     }
@@ -180,13 +206,29 @@ impl Scope {
         let traffic = Arc::<Traffic>::default();
         let unconfined = grid.client_with(&config, traffic.clone())?;
         let sees_all_domains = config.grant().is_none_or(|grant| grant.role == Role::Admin);
-        Ok(Self { config, client: unconfined.clone(), unconfined, traffic, domain: None, sees_all_domains })
+        Ok(Self {
+            config,
+            client: unconfined.clone(),
+            unconfined,
+            traffic,
+            domain: None,
+            sees_all_domains,
+            sealing: None,
+        })
+    }
+
+    /// The same client at its standby, if it has one and is not there. That connects only once it is used.
+    pub fn at_standby(&self, grid: &GridArgs) -> anyhow::Result<Option<Self>> {
+        let Some(config) = self.config.turned().filter(|config| config.is_at_standby) else { return Ok(None) };
+        let (token, scope) = (config.grant().map(|grant| grant.serial), Self::open(grid, config)?);
+        let sealing = self.sealing.clone().map(|sealing| Sealing { token, ..sealing });
+        Ok(Some(Self { client: scope.client.with_own_token(token).with_sealing(sealing.clone()), sealing, ..scope }))
     }
 
     /// Fails unless the version may be read. Says when it was sealed, since a grid could offer an old one as the newest.
     pub fn check_seal(&self, root: &Root) -> anyhow::Result<()> {
         let unsealed = self.client.unseal(root).map_err(gridvault_client::Error::from);
-        if let Some(unsealed) = anyhow::Context::with_context(unsealed, || format!("cannot read {}", named(root)))? {
+        if let Some(unsealed) = unsealed.with_context(|| format!("cannot read {}", named(root)))? {
             note(format_args!("{} was sealed at {}", named(root), rfc3339(unsealed.time_ms)));
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! `gridvault token`: creates, lists and revokes clients' access tokens.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -9,7 +10,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use futures::future::try_join;
-use gridvault_api::{AdminCommand, AdminReply, Error, Expectation, Grant, Issued, NewToken, Role, Token, rfc3339};
+use gridvault_api::{
+    AdminCommand, AdminReply, Error, Expectation, Grant, Issued, NewToken, Role, SiteCommand, Sites, Token, rfc3339,
+};
 use gridvault_client::Client;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, write_new_secret};
@@ -17,7 +20,8 @@ use serde_json::json;
 
 use super::{
     admin_commands::execute_by_name,
-    console::{keep_stdout_private, note, print},
+    console::{count, keep_stdout_private, note, print},
+    twin::Standby,
 };
 use crate::{
     authority,
@@ -46,11 +50,16 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         authority: Option<PathBuf>,
     },
+    /// Take the writes of tokens again, which `sync --settings` has stopped since their twins were revoked
+    Resume {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
     /// List the tokens, without their secrets
     #[command(alias = "ls")]
     List {
-        /// Print one JSON object a line, with name, serial, role, prefix, domain, created, revoked and
-        /// expect_every_seconds
+        /// Print one JSON object a line, with name, serial, role, prefix, domain, created, revoked, suspended,
+        /// twin and expect_every_seconds
         // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
         #[arg(long)]
         json: bool,
@@ -90,6 +99,11 @@ pub struct Create {
     /// `gridvault overdue` [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     expect_every: Option<Period>,
+    /// Also make a token in the grid of this administrator's configuration, which can delete nothing, and write both. Backups
+    /// turn to that grid while this one is silent
+    // Off by default, since it needs a second site (journal 4280).
+    #[arg(long, value_name = "CONFIG")]
+    standby: Option<PathBuf>,
     /// Write the configuration to this new file, which only its owner can read, instead of to stdout
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -123,16 +137,19 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
             execute_by_name(&client, command).await.with_context(|| format!("cannot revoke {name}"))?;
             note(format_args!("Revoked {name}"));
         }
+        Command::Resume { names } => resume(&grid.client()?, &names).await.context("cannot resume")?,
         Command::List { json, authority } => {
             let client = grid.client_with(&config_of(grid, authority)?, Arc::default())?;
-            let tokens = list(&client).await?;
+            let (tokens, sites) = (list(&client).await?, client.sites().await?);
             if !json {
                 print(format_args!(
                     "{:24} {:8} {:24} {:16} {:20} EXPECTED",
                     "NAME", "ROLE", "PREFIX", "DOMAIN", "CREATED"
                 ))?;
             }
-            tokens.iter().try_for_each(|(token, expected)| print(line(token, expected.every, json)).map(drop))?;
+            tokens
+                .iter()
+                .try_for_each(|(token, expected)| print(line(token, expected.every, &sites, json)).map(drop))?;
         }
     }
     Ok(())
@@ -159,6 +176,26 @@ async fn set(client: &Client, name: &str, every: Option<Duration>) -> anyhow::Re
     Ok(())
 }
 
+async fn resume(client: &Client, names: &[String]) -> anyhow::Result<()> {
+    let tokens =
+        BTreeMap::from_iter(list(client).await?.into_iter().map(|(token, _)| (token.grant.name.clone(), token)));
+    let serial_of = |name: &String| match tokens.get(name) {
+        Some(Issued { revoked: true, .. }) => bail!("{name} has been revoked, which cannot be undone"),
+        Some(token) => Ok(token.grant.serial),
+        None => bail!("there is no token named {name}"),
+    };
+    for serials in names.iter().map(serial_of).collect::<anyhow::Result<Vec<_>>>()?.chunks(SiteCommand::MAX_ITEMS) {
+        client
+            .execute(AdminCommand::Sites(SiteCommand::Suspend { serials: serials.to_vec(), is_suspended: false }))
+            .await?;
+    }
+    note(format_args!(
+        "{} may write again, until the next `sync --settings` finds a twin revoked",
+        count(names.len(), "token")
+    ));
+    Ok(())
+}
+
 /// The client's configuration, or with an `authority` only its gateways.
 pub(super) fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::Result<ClientConfig> {
     let config = grid.config()?;
@@ -167,7 +204,7 @@ pub(super) fn config_of(grid: &GridArgs, authority: Option<PathBuf>) -> anyhow::
 }
 
 async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
-    let Create { name, role, prefix, domain, longest_lock, room, expect_every, out, authority } = args;
+    let Create { name, role, prefix, domain, longest_lock, room, expect_every, standby, out, authority } = args;
     let every = expect_every.and_then(|Period(every)| every);
     every.map_or(Ok(()), |every| Expectation::check(role, every))?;
     let mut config = config_of(grid, authority)?;
@@ -186,18 +223,28 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let client = grid.client_with(&config, Arc::default())?;
     // A restore may have nothing but this configuration, and must work whichever three nodes are down.
     config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
+    let standby = match standby {
+        Some(path) => {
+            Some(Standby::reach(grid, &path, &config, &new).await.with_context(|| format!("cannot create {name}"))?)
+        }
+        None => None,
+    };
     let is_new = match &domain {
         Some(domain) => {
             !super::domain::list(&client).await.with_context(|| format!("cannot create {name}"))?.contains_key(domain)
         }
         None => false,
     };
-    let made = client.execute(AdminCommand::CreateToken(new)).await;
+    let made = client.execute(AdminCommand::CreateToken(new.clone())).await;
     let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
     let serial = Token::stated_grant(&token.id)?.serial;
-    let config = ClientConfig { token: Some(token), secret: None, ..config };
+    let standby = match standby {
+        Some(standby) => Some(standby.pair(grid, (&client, &config), &token, new).await?),
+        None => None,
+    };
+    let config = ClientConfig { token: Some(token), secret: None, standby, ..config };
     if let Some(domain) = domain.filter(|_| is_new) {
         note(format_args!(
             "Made the new domain {domain}, which has no quota and keeps every version; see `domain set`"
@@ -226,21 +273,33 @@ fn hand_over(config: &str, out: Option<&Path>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn line(Issued { grant, domain, created_ms, revoked }: &Issued, every: Option<Duration>, as_json: bool) -> String {
+fn line(
+    Issued { grant, domain, created_ms, revoked }: &Issued,
+    every: Option<Duration>,
+    sites: &Sites,
+    as_json: bool,
+) -> String {
     let Grant { name, serial, role, prefix, .. } = grant;
     let created = (*created_ms > 0).then(|| rfc3339(*created_ms));
+    let is_suspended = sites.suspended.contains(serial);
+    let twin = sites.twins.get(serial).map(|twin| if twin.is_home { "home" } else { "standby" });
     if as_json {
         let longest_lock_seconds = grant.longest_lock.map(|longest| longest.as_secs());
         return json!({
             "name": name, "serial": serial, "role": role, "prefix": prefix, "domain": domain, "created": created,
             "revoked": revoked, "longest_lock_seconds": longest_lock_seconds, "room_bytes": grant.room_bytes,
-            "expect_every_seconds": every.map(|every| every.as_secs()),
+            "expect_every_seconds": every.map(|every| every.as_secs()), "suspended": is_suspended, "twin": twin,
         })
         .to_string();
     }
     let prefix = if prefix.is_empty() { "-".into() } else { prefix.escape_debug().to_string() };
     let (domain, created) = (domain.as_deref().unwrap_or("-"), created.as_deref().unwrap_or("with the authority"));
     let expected = every.map_or("-".into(), |every| format!("every {}", humantime::format_duration(every)));
+    let expected = match twin {
+        _ if is_suspended => "(may only read, since its twin is revoked)".into(),
+        Some(site) => format!("{expected} (has a twin at its {site})"),
+        None => expected,
+    };
     format!(
         "{name:24} {role:8} {prefix:24} {domain:16} {created:20} {}",
         if *revoked { "(revoked)" } else { &expected }

@@ -47,6 +47,8 @@ pub async fn run(options: &Options, out: &Path, timeout: Duration) -> anyhow::Re
         limit: None,
         threads: None,
         secret: None,
+        standby: None,
+        is_at_standby: false,
     };
     write_secret(out, ClientConfig { token, ..before.unwrap_or_else(fresh) }.text()?)
         .with_context(|| format!("cannot write {}; run this again with another --out", out.display()))?;

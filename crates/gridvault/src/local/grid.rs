@@ -218,6 +218,8 @@ impl Grid {
                 limit: None,
                 threads: None,
                 secret: None,
+                standby: None,
+                is_at_standby: false,
             },
         })
     }

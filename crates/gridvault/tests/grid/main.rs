@@ -55,6 +55,7 @@ mod secrets;
 mod series;
 mod siege;
 mod slow_links;
+mod standby;
 mod tenants;
 mod traps;
 mod two_grids;

@@ -71,6 +71,8 @@ fn sync(out: &mut MetricWriter, readings: &SyncReadings) -> fmt::Result {
         "Versions that the last run could not sync.",
         readings.failed_versions,
     )?;
+    let waiting = "Changes of settings, and revocations, that wait for the target's administrator.";
+    out.gauge("gridvault_sync_waiting_changes", waiting, readings.waiting_changes)?;
     out.counter("gridvault_sync_copied_versions", "Versions copied.", readings.copied_versions as f64)?;
     out.counter("gridvault_sync_sent_bytes", "Bytes sent to the target.", readings.sent_bytes as f64)
 }

@@ -118,6 +118,11 @@ impl History {
         self.live.values().filter(move |root| readable.sees(root.domain))
     }
 
+    /// False if the caller sees none of the versions of this `key`. It costs less than to look at each.
+    fn may_show(&self, key: &Key, by: &Grant) -> bool {
+        by.readable() == Domain::ANY || self.tenants.has(by.domain) || key.is_reserved()
+    }
+
     fn of_domain(&self, domain: Domain) -> impl DoubleEndedIterator<Item = &Root> {
         self.live.values().filter(move |root| root.domain == domain)
     }
@@ -216,7 +221,9 @@ impl Roots {
     fn digests(&self, by: &Grant, prefix: &str, access: &Access) -> Digests {
         let counts = |key: &Key| is_under(key.as_str(), prefix) && !key.is_reserved() && by.covers(key.as_str());
         let keys = self.keys.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
-        let keys = keys.take_while(|(key, _)| key.as_str().starts_with(prefix)).filter(|(key, _)| counts(key));
+        let keys = keys
+            .take_while(|(key, _)| key.as_str().starts_with(prefix))
+            .filter(|(key, history)| history.may_show(key, by) && counts(key));
         let live = keys.flat_map(|(_, history)| history.seen_by(by));
         // The revocation of a sync's token says nothing of the originals.
         let is_disowned = |root: &Root| root.facts.is_disowned || !root.is_copy() && access.disowns(root);
@@ -241,7 +248,7 @@ impl Roots {
         let roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
             .take_while(|(key, _)| !request.for_one_key || key.as_str() == request.prefix)
-            .filter(|(key, _)| by.covers(key.as_str()))
+            .filter(|(key, history)| history.may_show(key, by) && by.covers(key.as_str()))
             .flat_map(|(key, history)| {
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
                 let last = after.filter(|(last, _)| key == *last);

@@ -1,5 +1,6 @@
 //! Two grids on one clock, each with a network of its own, for what `sync` does between them.
 
+mod failover;
 mod keeping;
 mod mirror;
 mod retention;

@@ -56,6 +56,18 @@ fn r23_two_grids_with_faults_end_up_with_the_same_versions() {
 }
 
 #[test]
+fn r23_clients_that_partitions_send_to_both_sites_at_once_lose_nothing() {
+    let seeds = std::env::var("GRIDVAULT_SITES_SEEDS").map_or(4, |count| count.parse().unwrap());
+    let run = |seed| {
+        println!("seed {seed}");
+        Sites::fail_over_at_random(seed)
+    };
+    let at_both_at_once: usize = (0..seeds).map(run).sum();
+    println!("{at_both_at_once} backups were stored just after one at the other site");
+    assert!(at_both_at_once > 0);
+}
+
+#[test]
 fn r23_an_old_version_that_is_copied_late_is_not_the_newest_and_goes_with_the_others() {
     sites().run(async |first, second| {
         let (monday, tuesday, wednesday) = (first.data(100), first.data(100), first.data(100));

@@ -79,7 +79,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = domain.connect_to_back_up(&grid, Some(&naming)).await?;
     sleep(job.random_delay.map_or(Duration::ZERO, |longest| longest.duration().mul_f64(rand::random()))).await;
     let inputs = inputs::text(&scope.config, scope.client.secret().map(|secret| &**secret))?;
-    scope.client.reporting(&naming, job.run(&line, inputs, &claim)).await
+    let outcome = scope.client.reporting(&naming, job.run(&line, inputs, &claim)).await;
+    if let Err(failure) = &outcome {
+        super::standby::report_if_unheard(&grid, &scope, &naming, failure).await;
+    }
+    outcome
 }
 
 /// Fails with `mistake`, and tells the grid of it if the file names a key all the same.

@@ -14,7 +14,7 @@ use gridvault_protocol::trend::{Sample, Span};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Args, routes::Routes, sync_once, tally::Tally};
+use super::{Args, pass, routes::Routes, settings::Waiting, tally::Tally};
 use crate::{commands::console::note, daemon};
 
 /// The pause after a run that has changed nothing is at least this many times as long as the run, up to `LONGEST_PAUSE`.
@@ -37,9 +37,10 @@ pub async fn run(routes: &mut Routes<'_>, options: &SyncOptions, args: &Args) ->
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
         tokio::spawn(gridvault_monitor::serve(listener, Default::default(), follower.clone()));
     }
+    let mut waiting = Waiting::default();
     loop {
         let (began, tally) = (Instant::now(), Tally::new(routes, args));
-        match sync_once(routes, options, &tally).await {
+        match pass::once(routes, options, args, &tally, &mut waiting).await {
             Ok(()) => *follower.in_step_at.lock() = began,
             Err(error) => note(format_args!("gridvault: {error:#}")),
         }
@@ -47,6 +48,7 @@ pub async fn run(routes: &mut Routes<'_>, options: &SyncOptions, args: &Args) ->
         {
             let mut readings = follower.readings.lock();
             readings.copied_versions += counts.versions as u64;
+            readings.waiting_changes = waiting.count() as u64;
             readings.failed_versions = counts.failed as u64;
         }
         if counts.has_changes() {

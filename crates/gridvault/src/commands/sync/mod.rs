@@ -1,25 +1,25 @@
 //! `gridvault sync`: copies backups to a second grid.
 
+mod contracts;
 mod follow;
+mod jobs;
+mod marks;
 mod pairing;
+mod pass;
 mod routes;
+
+mod settings;
 mod tally;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use futures::{StreamExt, stream};
 use gridvault_client::{SyncOptions, SyncProgress};
 
-use self::{
-    routes::{Route, Routes},
-    tally::Tally,
-};
-use super::console::{self, note, size};
+pub use self::routes::domain_for_copies;
+use self::{routes::Routes, settings::Waiting, tally::Tally};
+use super::console::{self, size};
 use crate::{connect::GridArgs, units::parse_duration};
-
-/// How many domains an administrator's sync copies at once.
-const DOMAINS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,6 +51,14 @@ pub struct Args {
     // Off by default. See `SyncOptions::again` (journal 1260).
     #[arg(long, conflicts_with = "follow")]
     again: bool,
+    /// Also copy quotas, policies, lock rules, --require-secret, expected jobs and revocations. A change that could harm the
+    /// other grid waits for --accept. It takes an administrator's token for each grid
+    // Off by default, since a second site may have contracts of its own. Set it for a standby (journal 4281).
+    #[arg(long, conflicts_with = "prefix")]
+    settings: bool,
+    /// Also make the changes that wait, if they are still those that an earlier run has shown with this ID
+    #[arg(long, value_name = "ID", requires = "settings", conflicts_with = "follow")]
+    accept: Option<String>,
     /// Print one JSON object a line, with action, domain, key and version. The last has versions and sent_bytes
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
@@ -68,38 +76,27 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         merged_annotation: gridvault_s3::merged_annotation,
         target_prefix: routes.target.prefix(),
         bytes_per_second: routes.bytes_per_second(),
-        progress: Arc::default(),
+        ..SyncOptions::default()
     };
     if args.follow {
         return follow::run(&mut routes, &options, &args).await;
     }
     let tally = Tally::new(&routes, &args);
     let show = |bar: &indicatif::ProgressBar| show_progress(bar, &options.progress);
-    let outcome = console::showing(console::bar(Some(0)), show, sync_once(&mut routes, &options, &tally)).await;
-    tally.sum_up().and(outcome)
+    let mut waiting = Waiting::default();
+    let running = pass::once(&mut routes, &options, &args, &tally, &mut waiting);
+    let outcome = console::showing(console::bar(Some(0)), show, running).await;
+    match (tally.sum_up().and(outcome), waiting.verdict()) {
+        (Err(failure), Err(waits)) => {
+            console::note(format_args!("gridvault: {waits:#}"));
+            Err(failure)
+        }
+        (outcome, waits) => outcome.and(waits),
+    }
 }
 
 fn show_progress(bar: &indicatif::ProgressBar, progress: &SyncProgress) {
     bar.set_length(progress.due_bytes());
     bar.set_position(progress.done_bytes());
     bar.set_message(format!("({} sent)", size(progress.sent_bytes())));
-}
-
-/// Syncs every domain, even if some fail. Succeeds only if the target has all that it should.
-async fn sync_once(routes: &mut Routes<'_>, options: &SyncOptions, tally: &Tally) -> anyhow::Result<()> {
-    let all = routes.refresh().await.context("cannot sync")?;
-    let routes = &*routes;
-    let sync = async |route: &Route| {
-        routes.open(route).await?;
-        anyhow::Ok(route.source.sync_to(&route.target, options, &|synced| tally.note(route, synced)).await?)
-    };
-    let syncs = all.into_iter().map(async |route| {
-        let route = route?;
-        sync(&route).await.with_context(|| format!("cannot sync the domain {}", route.name))
-    });
-    let outcomes: Vec<_> = stream::iter(syncs).buffer_unordered(DOMAINS_AT_ONCE).collect().await;
-    let mut failures = outcomes.into_iter().chain([tally.verdict()]).filter_map(Result::err);
-    let first = failures.next();
-    failures.for_each(|other| note(format_args!("gridvault: {other:#}")));
-    first.map_or(Ok(()), Err)
 }

@@ -3,6 +3,8 @@
 //! A name says little, since it may be lost, or pass to another tenant. A domain's identity is its salt, which also tells
 //! its grid and its number there.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::bail;
 use gridvault_api::DEFAULT_DOMAIN;
 use gridvault_block::{Domain, Salt};
@@ -20,7 +22,10 @@ pub struct Identity {
 pub struct Domains {
     /// The salt from which the grid derives those of its domains.
     pub salt: Salt,
-    pub all: Vec<Identity>,
+    all: Vec<Identity>,
+    /// Places in `all`.
+    by_name: BTreeMap<String, usize>,
+    by_salt: BTreeSet<([u8; 16], usize)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -35,24 +40,49 @@ pub enum Partner<'a> {
 }
 
 impl Domains {
+    pub fn new(salt: Salt, all: impl IntoIterator<Item = Identity>) -> Self {
+        let mut domains = Self { salt, all: Vec::new(), by_name: BTreeMap::new(), by_salt: BTreeSet::new() };
+        all.into_iter().for_each(|domain| domains.add(domain));
+        domains
+    }
+
+    pub fn add(&mut self, domain: Identity) {
+        self.by_name.extend(domain.name.clone().map(|name| (name, self.all.len())));
+        self.by_salt.extend(domain.salts.iter().map(|salt| (salt.0, self.all.len())));
+        self.all.push(domain);
+    }
+
+    pub fn all(&self) -> &[Identity] {
+        &self.all
+    }
+
     pub fn named(&self, name: &str) -> Option<&Identity> {
-        self.all.iter().find(|it| it.name.as_deref() == Some(name))
+        self.by_name.get(name).map(|place| &self.all[*place])
+    }
+
+    /// The domains that have any of these salts.
+    pub fn having(&self, salts: &[Salt]) -> Vec<&Identity> {
+        let places =
+            salts.iter().flat_map(|salt| self.by_salt.range((salt.0, 0)..=(salt.0, usize::MAX))).map(|it| it.1);
+        BTreeSet::from_iter(places).into_iter().map(|place| &self.all[place]).collect()
     }
 
     /// Adds this grid's domains that are known only because `other` holds copies of them.
     pub fn add_those_copied_to(&mut self, other: &Self) {
+        let mut numbers = BTreeSet::from_iter(self.all.iter().map(|it| it.number));
         for &salt in other.all.iter().flat_map(|it| &it.salts[1..]) {
-            let number = self.salt.domain_with(salt).filter(|number| self.all.iter().all(|it| it.number != *number));
-            self.all.extend(number.map(|number| Identity { name: None, number, salts: vec![salt] }));
+            if let Some(number) = self.salt.domain_with(salt).filter(|number| numbers.insert(*number)) {
+                self.add(Identity { name: None, number, salts: vec![salt] });
+            }
         }
     }
 
     /// Finds the partner of another grid's domain. If there is none yet, it is to have this `name`.
     pub fn partner_of(&self, source: &Identity, name: &str) -> anyhow::Result<Partner<'_>> {
-        if let Some(holder) = self.all.iter().find(|it| it.salts.contains(&source.salts[0])) {
+        if let Some(holder) = self.having(&source.salts[..1]).first() {
             return Ok(Partner::Kin(holder));
         }
-        let kin = Vec::from_iter(self.all.iter().filter(|it| it.salts.iter().any(|salt| source.salts.contains(salt))));
+        let kin = self.having(&source.salts);
         let own = Vec::from_iter(source.salts.iter().filter_map(|salt| self.salt.domain_with(*salt)));
         let are_default = name == DEFAULT_DOMAIN && source.number == Domain::SHARED;
         Ok(match (&kin[..], &own[..], self.named(name)) {
@@ -99,7 +129,7 @@ mod tests {
             domain("acme", &[(SECOND, 1), (FIRST, 1)]),
             domain("ready", &[(SECOND, 2)]),
         ];
-        let target = Domains { salt: SECOND, all: all.clone() };
+        let target = Domains::new(SECOND, all.clone());
         for (name, salts, partner) in [
             ("default", &[(FIRST, 0), (SECOND, 2)][..], Some(Partner::Kin(&all[0]))),
             ("renamed", &[(FIRST, 1)], Some(Partner::Kin(&all[1]))),

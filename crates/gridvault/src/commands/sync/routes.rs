@@ -1,36 +1,45 @@
 //! The two ends of a sync, and a pair of clients for each domain that it copies.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use futures::{FutureExt, TryFutureExt, future::try_join};
-use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, GridInfo, ListRequest, NewToken, Role};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
+use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, GridInfo, ListRequest, Role, SyncMark};
 use gridvault_block::{Domain, Salt};
 use gridvault_client::{Client, Sealing};
-use gridvault_grpc::{ClientConfig, Traffic};
+use gridvault_grpc::{ClientConfig, ClientCredentials, Traffic};
 use tokio::time::{sleep, timeout};
 
 use super::{
     Args,
     pairing::{Domains, Identity, Partner, name_is_taken},
+    settings::set_domains,
 };
 use crate::{
     commands::{console::note, domain},
-    connect::GridArgs,
+    connect::{GridArgs, connector},
 };
+
+const NAMES_AT_ONCE: usize = 32;
 
 /// One of the two grids.
 pub struct End {
     config: ClientConfig,
     /// Has all the rights of the token.
-    client: Client,
+    pub client: Client,
+    credentials: ClientCredentials,
     pub traffic: Arc<Traffic>,
 }
 
 impl End {
     fn new(grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Self> {
         let traffic = Arc::<Traffic>::default();
-        Ok(Self { client: grid.client_with(&config, traffic.clone())?, config, traffic })
+        let (client, credentials) = (grid.client_with(&config, traffic.clone())?, grid.credentials(&config)?);
+        Ok(Self { client, credentials, config, traffic })
     }
 
     /// That of its token.
@@ -38,14 +47,14 @@ impl End {
         self.config.grant().map(|grant| grant.prefix).unwrap_or_default()
     }
 
-    fn is_admin(&self) -> bool {
+    pub fn is_admin(&self) -> bool {
         self.config.grant().is_none_or(|grant| grant.role == Role::Admin)
     }
 
-    fn within(&self, grid: &GridArgs, domain: Domain) -> anyhow::Result<Client> {
+    fn within(&self, domain: Domain) -> Client {
         match self.is_admin() {
-            true => grid.client_within(&self.config, domain, self.traffic.clone()),
-            false => Ok(self.client.clone()),
+            true => self.client.sibling(connector(self.credentials.clone().within(domain), self.traffic.clone())),
+            false => self.client.clone(),
         }
     }
 
@@ -57,42 +66,46 @@ impl End {
             number,
             salts: [vec![salt.of_domain(number)], settings.other_salts].concat(),
         };
-        let all = match self.is_admin() {
+        let all: Vec<_> = match self.is_admin() {
             true => listed.into_iter().map(identity).collect(),
             false => {
                 vec![Identity { name: listed.into_keys().next(), number: info.domain, salts: info.salts().collect() }]
             }
         };
-        Domains { salt, all }
+        Domains::new(salt, all)
     }
 
-    /// A domain comes into being with its first token, and outlives it.
-    async fn create_domain(&self, name: &str) -> anyhow::Result<()> {
-        let request = rand::random();
-        let token = NewToken {
-            request,
-            name: format!("sync-{:016x}", rand::random::<u64>()),
-            role: Role::Read,
-            prefix: String::new(),
-            domain: Some(name.into()),
-            longest_lock: None,
-            room_bytes: None,
-        };
-        self.client.execute(AdminCommand::CreateToken(token.clone())).await?;
-        self.client.execute(AdminCommand::RevokeToken { name: token.name, serial: None }).await?;
-        Ok(())
+    /// Makes an empty domain. Its number is drawn as the grid would draw it.
+    async fn create_domain(&self, name: &str, salt_of_grid: Salt) -> anyhow::Result<Identity> {
+        let number = Domain(rand::random::<u32>() >> 4);
+        self.client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
+        Ok(Identity { name: Some(name.into()), number, salts: vec![salt_of_grid.of_domain(number)] })
     }
+}
+
+/// Makes the standby ready for the copies of a domain, as a sync would, and returns the name that it has there.
+pub async fn domain_for_copies(
+    grid: &GridArgs,
+    [home, standby]: [ClientConfig; 2],
+    name: &str,
+) -> anyhow::Result<String> {
+    let (source, target, domain) = (End::new(grid, home)?, End::new(grid, standby)?, Some(name.into()));
+    let mut routes = Routes { grid, source, target, domain, follows: false, sealing: None, known: BTreeSet::new() };
+    let route = routes.refresh().await?.1.into_iter().next().context("the domain has been removed")??;
+    routes.open(&route).await.map(|_| route.partner)
 }
 
 pub struct Routes<'a> {
     grid: &'a GridArgs,
     pub source: End,
     pub target: End,
-    args: &'a Args,
+    /// That of `--domain`.
+    domain: Option<String>,
+    follows: bool,
     /// With it, a sealed list that the source has lost can be made again.
     sealing: Option<Sealing>,
-    /// A client for each end, by the numbers of the domains that the two act in.
-    clients: BTreeMap<[Domain; 2], (Client, Client)>,
+    /// The pairs of domains that have been routed before.
+    known: BTreeSet<[Domain; 2]>,
 }
 
 /// From one domain of the source to its partner.
@@ -100,14 +113,25 @@ pub struct Route {
     /// That of the source's domain, or else of its partner.
     pub name: String,
     pub partner: String,
-    pub source: Client,
-    pub target: Client,
-    /// Those that the partner is to be given.
+    pub own: Identity,
+    pub theirs: Identity,
+    /// Those that the partner lacks, and is to be given.
     salts: Vec<Salt>,
 }
 
+impl Route {
+    /// Its mark in a run that has the mark `of_grid`.
+    pub fn mark(&self, of_grid: SyncMark) -> SyncMark {
+        SyncMark { domain: self.theirs.number, source: self.own.salts[0], ..of_grid }
+    }
+
+    fn changes(&self) -> Vec<DomainChange> {
+        self.salts.iter().copied().map(DomainChange::CopiesOf).collect()
+    }
+}
+
 impl<'a> Routes<'a> {
-    pub async fn new(grid: &'a GridArgs, args: &'a Args) -> anyhow::Result<Self> {
+    pub async fn new(grid: &'a GridArgs, args: &Args) -> anyhow::Result<Self> {
         let config = ClientConfig::read(&args.to).with_context(|| format!("cannot read {}", args.to.display()))?;
         let (source, target) = (End::new(grid, grid.config()?)?, End::new(grid, config)?);
         // The grid would refuse too, but only once a tree has been sent, or there is something to delete.
@@ -115,13 +139,24 @@ impl<'a> Routes<'a> {
             let act = if args.deletions { "follow deletions" } else { "store copies, which takes the role copy" };
             grant.require(Role::Admin, act)?;
         }
+        for grant in [&source, &target].iter().filter_map(|end| end.config.grant()).filter(|_| args.settings) {
+            grant.require(Role::Admin, "copy settings")?;
+        }
         // A sync hardly ever needs a secret, so one that is set for this machine's backups must not stop it.
         let sealing = grid.secret.sealing(&ClientConfig { secret: None, ..source.config.clone() }, grid).await;
         let sealing = sealing.unwrap_or_else(|why| {
             note(format_args!("warning: going on without a secret: {why:#}"));
             None
         });
-        Ok(Self { grid, source, target, args, sealing, clients: BTreeMap::new() })
+        Ok(Self {
+            grid,
+            source,
+            target,
+            domain: args.domain.clone(),
+            follows: args.follow,
+            sealing,
+            known: BTreeSet::new(),
+        })
     }
 
     /// The lower of the two ends' limits.
@@ -142,8 +177,9 @@ impl<'a> Routes<'a> {
         Ok(prefix)
     }
 
-    /// Finds the source's domains that are to be copied just now, and for each its partner, or why it has none.
-    pub async fn refresh(&mut self) -> anyhow::Result<Vec<anyhow::Result<Route>>> {
+    /// Finds the source's domains that are to be copied just now, and for each its partner, or why it has none. Also
+    /// returns a blank mark of the source.
+    pub async fn refresh(&mut self) -> anyhow::Result<(SyncMark, Vec<anyhow::Result<Route>>)> {
         let (source, target) = (&self.source, &self.target);
         let at_source = try_join(source.client.grid_info(), source.client.domains_unless_down());
         let at_target = try_join(target.client.grid_info().err_into(), domain::list(&target.client));
@@ -156,10 +192,10 @@ impl<'a> Routes<'a> {
         if source.is_admin() {
             from.add_those_copied_to(&to);
         }
-        let holder = |own: &Identity| to.all.iter().find(|it| it.salts.contains(&own.salts[0]));
+        let holder = |own: &Identity| to.having(&own.salts[..1]).first().copied();
         let name_of = |own: &Identity| own.name.clone().or_else(|| holder(own)?.name.clone());
-        let mut chosen = Vec::from_iter(from.all.into_iter().map(|own| (name_of(&own), own)));
-        if let Some(named) = &self.args.domain {
+        let mut chosen = Vec::from_iter(from.all().iter().map(|own| (name_of(own), own.clone())));
+        if let Some(named) = &self.domain {
             chosen.retain(|(name, _)| name.as_ref() == Some(named) || !source.is_admin());
             let is_known = chosen.iter().any(|(name, _)| name.as_ref() == Some(named))
                 || !source.is_admin() && (target.is_admin() || to.named(named).is_some());
@@ -170,16 +206,17 @@ impl<'a> Routes<'a> {
             let why = "the target's domain takes no copies from this grid; see `gridvault domain set --copies-from`";
             ensure!(!chosen.is_empty(), Error::Denied(why.into()));
         }
-        let may_miss_some = source.is_admin() && target.is_admin() && self.args.domain.is_none() || chosen.is_empty();
+        let may_miss_some = source.is_admin() && target.is_admin() && self.domain.is_none() || chosen.is_empty();
         let mut routes =
             Vec::from_iter((may_miss_some && !are_names_known).then(|| {
                 Err(anyhow!("the source cannot list its domains, so those that were never copied are left out"))
             }));
+        let made = self.create_missing(&chosen, &mut to).await;
         for (name, own) in chosen {
             let shown = name.clone().unwrap_or_else(|| format!("#{}", own.number.0));
-            let known = self.clients.len();
-            let route = self.route(own.clone(), name, &shown, &mut to).await;
-            if route.is_ok() && own.name.is_none() && are_names_known && self.clients.len() > known {
+            let known = self.known.len();
+            let route = self.route(own.clone(), name, &shown, &mut to, &made).await;
+            if route.is_ok() && own.name.is_none() && are_names_known && self.known.len() > known {
                 note(format_args!(
                     "The source has removed or lost a domain of which {shown} holds copies. A sync back returns it. If \
                      its tenant has left, see `gridvault domain rm` at the target."
@@ -187,7 +224,24 @@ impl<'a> Routes<'a> {
             }
             routes.push(route.with_context(|| format!("cannot sync the domain {shown}")));
         }
-        Ok(routes)
+        let (grid, source) = (here.grid, here.salt_of_grid());
+        Ok((SyncMark { domain: Domain::ANY, grid, source, time_ms: 0, has_jobs: false, in_step: None }, routes))
+    }
+
+    /// Makes the partners that are missing, many at a time, and returns their numbers. [`Self::partner`] reports any failure.
+    async fn create_missing(&self, chosen: &[(Option<String>, Identity)], to: &mut Domains) -> BTreeSet<Domain> {
+        let is_missing = |own: &Identity, name: &str| matches!(to.partner_of(own, name), Ok(Partner::Missing));
+        let missing = chosen.iter().filter(|_| self.source.is_admin() && self.target.is_admin());
+        let missing = missing.filter_map(|(_, own)| own.name.as_deref().filter(|name| is_missing(own, name)));
+        let making = stream::iter(missing).map(|name| self.target.create_domain(name, to.salt));
+        let made = making
+            .buffer_unordered(NAMES_AT_ONCE)
+            .take_while(|it| std::future::ready(it.is_ok()))
+            .collect::<Vec<_>>()
+            .await;
+        let numbers = made.iter().flatten().map(|domain| domain.number).collect();
+        made.into_iter().flatten().for_each(|domain| to.add(domain));
+        numbers
     }
 
     async fn route(
@@ -196,45 +250,52 @@ impl<'a> Routes<'a> {
         name: Option<String>,
         shown: &str,
         to: &mut Domains,
+        made: &BTreeSet<Domain>,
     ) -> anyhow::Result<Route> {
         let theirs = match self.target.is_admin() {
             true => {
                 self.partner(
                     &own,
-                    &self.args.domain.clone().or(name).context("its name is unknown; give one with --domain")?,
+                    &self.domain.clone().or(name).context("its name is unknown; give one with --domain")?,
                     to,
+                    made,
                 )
                 .await?
             }
-            false => to.all[0].clone(),
+            false => to.all()[0].clone(),
         };
         let numbers = [own.number, theirs.number];
-        if !self.clients.contains_key(&numbers) {
-            let (source, target) =
-                (self.source.within(self.grid, own.number)?, self.target.within(self.grid, theirs.number)?);
+        if !self.known.contains(&numbers) {
             let is_a_guess =
                 self.source.is_admin() && self.target.is_admin() && own.name.is_some() && own.name != theirs.name;
             ensure!(
-                !is_a_guess || !source.is_a_stranger_to(&target).await?,
+                !is_a_guess
+                    || !self.source.within(own.number).is_a_stranger_to(&self.target.within(theirs.number)).await?,
                 "its identity pairs it with the target's domain {}, but the two have no version in common, as after a \
                  grid was put back from a snapshot. If they are one tenant's, sync with a token of either domain",
-                theirs.name.unwrap_or_default()
+                theirs.name.as_deref().unwrap_or_default()
             );
-            self.clients.insert(numbers, (source.with_sealing(self.sealing.clone()), target));
+            self.known.insert(numbers);
         }
-        let (source, target) = self.clients[&numbers].clone();
         // A domain of another name may hold copies of several tenants, which must not all go to one of them.
-        let is_meant = self.args.domain.as_ref().or(own.name.as_ref()) == theirs.name.as_ref();
-        let mut salts = if is_meant { own.salts } else { Vec::new() };
+        let is_meant = self.domain.as_ref().or(own.name.as_ref()) == theirs.name.as_ref();
+        let mut salts = if is_meant && self.target.is_admin() { own.salts.clone() } else { Vec::new() };
         // Nor does a sync back bring along what third grids have copied to the source.
         if salts.contains(&theirs.salts[0]) {
             salts.truncate(1);
         }
-        Ok(Route { name: shown.into(), source, target, salts, partner: theirs.name.unwrap_or_default() })
+        salts.retain(|salt| !theirs.salts.contains(salt));
+        Ok(Route { name: shown.into(), salts, partner: theirs.name.clone().unwrap_or_default(), own, theirs })
     }
 
     /// The domain of an administrator's target that is to hold the copies of `own`. It is made or named if need be.
-    async fn partner(&self, own: &Identity, name: &str, to: &mut Domains) -> anyhow::Result<Identity> {
+    async fn partner(
+        &self,
+        own: &Identity,
+        name: &str,
+        to: &mut Domains,
+        made: &BTreeSet<Domain>,
+    ) -> anyhow::Result<Identity> {
         let is_chosen = own.name.as_deref().is_some_and(|own| own != name);
         // With `--domain`, a token's domain goes into one of another name.
         if let Some(chosen) = to.named(name).filter(|_| is_chosen) {
@@ -245,35 +306,45 @@ impl<'a> Routes<'a> {
                 bail!("the target keeps its copies in the domain {}", theirs.name.as_deref().unwrap_or_default())
             }
             Partner::Kin(theirs) => return Ok(theirs.clone()),
+            Partner::Namesake(theirs) if made.contains(&theirs.number) => return Ok(theirs.clone()),
             Partner::Namesake(theirs) => {
                 let any = ListRequest { limit: 1, ..ListRequest::default() };
-                let page = self.target.within(self.grid, theirs.number)?.list_page(&any).await?;
+                let page = self.target.within(theirs.number).list_page(&any).await?;
                 ensure!(page.roots.is_empty(), name_is_taken(name));
                 return Ok(theirs.clone());
             }
             Partner::Nameless(number) => {
-                ensure!(!self.args.follow, "the target has removed or lost it; a sync without --follow returns it");
+                ensure!(!self.follows, "the target has removed or lost it; a sync without --follow returns it");
                 self.target.client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
             }
             Partner::Missing if is_chosen => {
                 bail!("the target has no domain named {name:?}; `gridvault token create --domain` there makes one")
             }
-            Partner::Missing => self.target.create_domain(name).await.context("cannot make it at the target")?,
+            Partner::Missing => {
+                drop(self.target.create_domain(name, to.salt).await.context("cannot make it at the target")?)
+            }
         }
         let client = &self.target.client;
         *to = self.target.domains(&client.grid_info().await?, domain::list(client).await?);
         to.named(name).cloned().context("the target's domain has been removed")
     }
 
-    /// Gives an administrator's target the salts that it lacks.
-    pub async fn open(&self, Route { target, salts, partner, .. }: &Route) -> anyhow::Result<()> {
-        let has_all = async || target.grid_info().await.map(|to| salts.iter().all(|salt| to.has_salt(*salt)));
-        if self.target.is_admin() && !has_all().await? {
-            let changes = salts.iter().copied().map(DomainChange::CopiesOf).collect();
-            self.target
-                .client
-                .execute(AdminCommand::SetDomain { domain: partner.clone(), number: None, changes })
-                .await?;
+    /// Gives many partners their salts at a time. If one is refused, [`Self::open`] goes on with the rest, and says why.
+    pub async fn open_together(&self, routes: &[Route]) {
+        let lacking = routes.iter().filter(|route| !route.salts.is_empty());
+        let changes = Vec::from_iter(lacking.map(|route| (route.theirs.number, route.changes())));
+        if changes.len() > 1 {
+            let _ = set_domains(&self.target.client, &changes).await;
+        }
+    }
+
+    /// Connects to both ends of a route, and gives an administrator's target the salts that it lacks.
+    pub async fn open(&self, route: &Route) -> anyhow::Result<(Client, Client)> {
+        let (source, target) = (self.source.within(route.own.number), self.target.within(route.theirs.number));
+        let has_all = async || target.grid_info().await.map(|to| route.salts.iter().all(|salt| to.has_salt(*salt)));
+        if !route.salts.is_empty() && !has_all().await? {
+            let (domain, changes) = (route.partner.clone(), route.changes());
+            self.target.client.execute(AdminCommand::SetDomain { domain, number: None, changes }).await?;
             let spreading = async {
                 while !has_all().await? {
                     sleep(Duration::from_millis(100)).await;
@@ -283,6 +354,6 @@ impl<'a> Routes<'a> {
             let late = Error::Unavailable("the target's gateway has not learnt of the new setting".into());
             timeout(self.grid.timeout(), spreading).await.or(Err(late))??;
         }
-        Ok(())
+        Ok((source.with_sealing(self.sealing.clone()), target))
     }
 }

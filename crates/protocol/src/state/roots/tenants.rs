@@ -24,6 +24,14 @@ impl Tenants {
         one.into_iter().chain(several.into_iter().flatten()).copied()
     }
 
+    pub fn has(&self, domain: Domain) -> bool {
+        match self {
+            Self::None => false,
+            Self::One(only, _) => *only == domain,
+            Self::Several(counts) => counts.contains_key(&domain),
+        }
+    }
+
     /// Returns whether this is the domain's first version.
     pub fn add(&mut self, domain: Domain) -> bool {
         if let Some(versions) = self.versions_in(domain) {

@@ -1,0 +1,65 @@
+//! A client that has a token of two grids signs its versions, and so knows them for its own when a sync has copied them.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt};
+use gridvault_api::{AdminCommand, AdminReply, Key, Retention, Root, Serial, Series, SiteCommand, Sites, TwinKey};
+use gridvault_block::{Domain, Salt};
+
+use crate::{Client, Result, error::invalid};
+
+/// How many keys are searched for what a client has stored at its other site.
+const KEYS_SEARCHED: usize = 10_000;
+
+impl Client {
+    pub fn with_twin_key(&self, twin_key: Option<TwinKey>) -> Self {
+        Self { twin_key, ..self.clone() }
+    }
+
+    /// Whether this client, whose token here is `token`, has made the version's content at either of its sites.
+    pub fn has_written(&self, root: &Root, token: Serial) -> bool {
+        root.is_written_by(token) || self.twin_key.as_ref().is_some_and(|key| key.has_signed(root))
+    }
+
+    /// Call this last, since the signature covers the seal.
+    pub(crate) fn sign(&self, key: &Key, salt: Salt, mut retention: Retention) -> Retention {
+        let Some(twin_key) = &self.twin_key else { return retention };
+        let Retention { receipt, facts, metadata, series, .. } = retention.clone();
+        let (address, bytes) = (receipt.address, receipt.subtree.bytes);
+        let series = series.unwrap_or_else(|| Series::of(key, facts.kind));
+        let root = Root { series, salt, address, bytes, facts, metadata, ..Root::blank(key.clone()) };
+        retention.facts.signature = Some(twin_key.sign(&root));
+        retention
+    }
+
+    /// Whether this grid has versions that the client has signed, and none of the newest is sealed.
+    pub(crate) async fn is_known_as_plain(&self) -> Result<bool> {
+        let Some(twin_key) = &self.twin_key else { return Ok(false) };
+        let seal_of_own =
+            |root: Root| std::future::ready(Ok(twin_key.has_signed(&root).then_some(root.facts.seal.is_some())));
+        let are_sealed: Vec<bool> =
+            self.list("", false).take(KEYS_SEARCHED).try_filter_map(seal_of_own).try_collect().await?;
+        Ok(!are_sealed.is_empty() && !are_sealed.contains(&true))
+    }
+
+    /// What the grid knows of other sites.
+    pub async fn sites(&self) -> Result<Sites> {
+        match self.execute(AdminCommand::Sites(SiteCommand::Read)).await? {
+            AdminReply::Sites(sites) => Ok(sites),
+            _ => Err(invalid("the grid did not tell of other sites")),
+        }
+    }
+
+    /// See [`SiteCommand::ListFingerprints`].
+    pub async fn fingerprints(&self) -> Result<BTreeMap<Domain, u64>> {
+        match self.execute(AdminCommand::Sites(SiteCommand::ListFingerprints)).await? {
+            AdminReply::Fingerprints(fingerprints) => Ok(fingerprints),
+            _ => Err(invalid("the grid did not answer with its fingerprints")),
+        }
+    }
+
+    /// The time by which the marks of syncs are dated. Any key's peers will do.
+    pub async fn any_time_ms(&self) -> Result<u64> {
+        self.time_ms(&"sync".parse().map_err(crate::Error::Refused)?).await
+    }
+}

@@ -1,0 +1,127 @@
+//! Whether a backup that has failed midway can read its input again from the first byte.
+//!
+//! What a pipe has given is gone. To go on with the rest would store a part as if it were the whole.
+
+use std::{
+    cell::{Cell, RefCell},
+    ffi::OsString,
+    fs::File,
+    io::{IsTerminal, Seek, SeekFrom},
+};
+
+use super::producer::Producer;
+use crate::stdio;
+
+pub struct Rerun {
+    /// A job has given this process a stdin with nothing else in it than the configuration.
+    is_stdin_spent: bool,
+    obstacle: Cell<Option<&'static str>>,
+    /// Stdin, if it is a file, and where that began.
+    stdin: RefCell<Option<(File, u64)>>,
+    command: RefCell<Option<Producer>>,
+}
+
+impl Rerun {
+    pub fn new(in_job: bool) -> Self {
+        let stdin = stdio::stdin().ok().filter(can_be_read_again);
+        let stdin = stdin.and_then(|mut file| file.stream_position().ok().map(|start| (file, start)));
+        Self { is_stdin_spent: in_job, obstacle: Cell::default(), stdin: stdin.into(), command: RefCell::default() }
+    }
+
+    /// Call this before anything of `input` can be lost.
+    pub fn note_input(&self, input: &File) {
+        if !can_be_read_again(input) {
+            self.obstacle.set(Some("a pipe cannot be read again. Run it again, or name the pipe's writer after --"));
+        }
+    }
+
+    /// Starts the command as [`Producer::start`] does.
+    pub fn start(&self, program: &OsString, arguments: &[OsString]) -> anyhow::Result<(File, Producer)> {
+        let gives_the_same = |stdin: File| stdin.is_terminal() || can_be_read_again(&stdin) || has_ended(&stdin);
+        if !self.is_stdin_spent && !stdio::stdin().map_or(true, gives_the_same) {
+            self.obstacle.set(Some(
+                "its command may have read the pipe that is stdin. Run it again; if the command reads nothing, add </dev/null",
+            ));
+        } else if arguments.iter().any(names_a_pipe) {
+            self.obstacle.set(Some("its command may have read the pipe that it names. Run it again"));
+        }
+        let (output, producer) = Producer::start(program, arguments)?;
+        self.command.replace(Some(producer.clone()));
+        Ok((output, producer))
+    }
+
+    /// Ends the command, and puts stdin back to where it began. The error says why the input cannot be had again.
+    pub async fn prepare(&self) -> Result<(), String> {
+        self.obstacle.get().map_or(Ok(()), Err)?;
+        if let Some(command) = self.command.take() {
+            let ended = tokio::task::spawn_blocking(move || command.stop()).await.unwrap_or_else(|it| Err(it.into()));
+            ended.map_err(|why| format!("its command cannot be stopped: {why}"))?;
+        }
+        let rewound = self.stdin.take().map(|(mut stdin, start)| stdin.seek(SeekFrom::Start(start)));
+        rewound.transpose().map(drop).map_err(|why| format!("stdin cannot be read again: {why}"))
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn can_be_read_again(file: &File) -> bool {
+    use std::os::unix::fs::{FileTypeExt, MetadataExt};
+    let is_null =
+        |about: &std::fs::Metadata| about.file_type().is_char_device() && about.rdev() == rustix::fs::makedev(1, 3);
+    file.metadata().is_ok_and(|about| about.is_file() || about.file_type().is_block_device() || is_null(&about))
+}
+
+/// Whether it is an empty pipe without a writer, as cron gives one.
+#[cfg(target_os = "linux")]
+fn has_ended(pipe: &File) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let mut polled = [PollFd::new(pipe, PollFlags::IN)];
+    poll(&mut polled, Some(&Timespec::default())).is_ok() && polled[0].revents() == PollFlags::HUP
+}
+
+/// As the shell's `<(...)` does, also after an option's `=`.
+#[cfg(target_os = "linux")]
+fn names_a_pipe(argument: &OsString) -> bool {
+    use std::os::unix::fs::FileTypeExt;
+    let text = argument.to_string_lossy();
+    let paths = [text.split_once('=').map_or(&*text, |(_, value)| value).as_ref(), argument.as_os_str()];
+    paths.iter().any(|path| std::fs::metadata(path).is_ok_and(|about| about.file_type().is_fifo()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn can_be_read_again(_: &File) -> bool {
+    false
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_ended(_: &File) -> bool {
+    false
+}
+
+#[cfg(not(target_os = "linux"))]
+fn names_a_pipe(argument: &OsString) -> bool {
+    argument.to_string_lossy().contains(r"\\.\pipe\")
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::{io::Write, os::fd::OwnedFd};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_input_is_read_again_that_would_give_less_than_before() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let pipe = File::from(OwnedFd::from(reader));
+        assert!(!has_ended(&pipe));
+        writer.write_all(b"x").unwrap();
+        drop(writer);
+        assert!(!has_ended(&pipe));
+        for (input, is_repeatable) in
+            [(pipe, false), (tempfile::tempfile().unwrap(), true), (File::open("/dev/zero").unwrap(), false)]
+        {
+            let rerun = Rerun { stdin: RefCell::default(), ..Rerun::new(true) };
+            rerun.note_input(&input);
+            assert_eq!(rerun.prepare().await.is_ok(), is_repeatable);
+        }
+    }
+}

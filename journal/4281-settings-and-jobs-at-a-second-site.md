@@ -1,0 +1,45 @@
+# 4281. Settings and jobs at a second site
+
+## The problem
+
+No quota, policy, lock rule, schedule or revocation reached the second site. Copying them blindly would give a thief of the first
+site's administrator's token the means to empty the second: one `--keep-last 1` does it.
+
+## What waits is not stored
+
+The obvious design is a queue of pending changes in the second grid's map, with commands to list, accept and drop them. It needs
+rules for a change that is superseded, undone, or overtaken by the second site's own.
+
+Instead, what waits is the difference between the two grids that is not harmless. Each run computes it anew. `--accept` takes a
+hash of that list, so a thief cannot slip a change in between the look and the acceptance. The cost: a second site that wants a
+stricter lock than the first is told of the difference for ever, and should not use `--settings` for that domain.
+
+An exception for a new, empty domain was considered, since every new tenant's contract now waits. It would let a thief set a
+lock of 100 years on a tenant who has yet to back up, so there is none.
+
+A shorter `--lock-for` waits too, since it protects less. A domain's policies go or wait together, since the longest prefix
+decides. A seeded test compares the rule with what the judge deletes, for 1,000 pairs of policies.
+
+## Revocations
+
+`Access::suspended_ms` lists the twins that may only read. Their versions on probation are disowned as after a revocation. A thief
+can revoke every token, and so stop all writes at the standby. So `token resume` undoes a suspension: otherwise 12,000 files would
+have to be delivered after all.
+
+Which token is whose twin is stored at both sites, and a sync believes only the target's table. Pairing by name would have let the
+first site's administrator reach any token of the second.
+
+## The morning check
+
+With the schedules copied, every twin would be overdue at the standby on every normal night.
+
+| Option | Why not |
+|---|---|
+| `overdue` asks both sites and merges | The page and the alerts stay wrong, and it fails just when one site is down |
+| A version names its writer's twin, and its copy counts for that job | A key's leader cannot check that token, so one tenant could flood another's jobs |
+| **An administrators' sync copies the jobs' records** | Chosen. Records already add up in any order, and failures, flags and dismissals come along |
+
+Records are read before the versions are copied, and written only for domains that were left complete. So "done" at the standby
+means that the copy is there. A run that is still going is not copied, since it would seem to fall silent during a long sync.
+
+A job that an administrator ends by deleting its key is not ended at the other site, since its absence tells nothing.
