@@ -15,6 +15,7 @@ use gridvault_api::{
     WriteIntent,
 };
 use gridvault_block::{Address, Epoch, Salt};
+use gridvault_platform::Timed;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -171,7 +172,7 @@ impl Session {
         F: Future<Output = api::Result<T>>,
     {
         let gateways = &self.client.gateways;
-        let started = Instant::now();
+        let (started, _timed) = (Instant::now(), Timed::begin(std::any::type_name::<F>(), ""));
         let mut deadline = ProgressDeadline::new(self.client.options.timeout, self.successes.get());
         let mut causes = Causes::default();
         let mut failure_counts = FailureCounts::default();

@@ -8,6 +8,7 @@
 
 mod disk;
 mod host;
+mod late;
 mod message;
 mod network;
 mod registry;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use disk::{Disk, Drive, Files, Reach, Space, Stretch};
 pub use host::{Completion, Host, ProcessUsage, completion};
+pub use late::Timed;
 pub use message::Message;
 pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 pub use registry::{Registry, RegistryError, Revision};

@@ -100,7 +100,7 @@ impl Tally {
         self.word_on(supernode).is_some_and(Option::is_none)
     }
 
-    fn word_on(&self, supernode: &Supernode) -> Option<&Option<Vec<Spread>>> {
+    pub fn word_on(&self, supernode: &Supernode) -> Option<&Option<Vec<Spread>>> {
         self.answers.get(&supernode.leading_slot().owner.node)?.whole.get(&(supernode.prefix, supernode.term))
     }
 

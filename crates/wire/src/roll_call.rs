@@ -133,6 +133,10 @@ where
         let unproven = ask_once(&roll.failed.supernodes(&map), &mut tally, call).await;
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
         roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
+        for it in &unproven {
+            let (has_word, awaits_a_disk) = (tally.word_on(it).is_some(), tally.awaits_a_disk(it));
+            tracing::debug!(target: "late", prefix = ?it.prefix, has_word, awaits_a_disk, "a supernode fails a roll call");
+        }
         let may_pass =
             unproven.iter().any(|it| !tally.is_ruled_out(it) && (!failed_before(it) || tally.awaits_a_disk(it)));
         if !may_pass || began.elapsed() >= ASK_AGAIN_FOR {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{Level, Program, UnspokenLevel};
-use gridvault_platform::{Lane, Message, Network};
+use gridvault_platform::{Lane, Message, Network, Timed};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::encoding::{decode, encode};
@@ -98,6 +98,7 @@ pub async fn ask_encoded<R: Request>(
     request: Message,
     timeout: Duration,
 ) -> Result<R::Reply, Fault> {
+    let _timed = Timed::begin(std::any::type_name::<R>(), to);
     match tokio::time::timeout(timeout, network.call(to, lane, request)).await {
         Ok(Ok(reply)) => decode_reply::<R>(&reply),
         Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{FutureExt, future::join_all};
 use gridvault_api::{Error, IsAwaited, MAX_ADDRESSES, Result};
 use gridvault_block::{Address, Child, Subtree};
+use gridvault_platform::Timed;
 use gridvault_protocol::{manifest::Shape, map::Supernode, region::Region};
 use gridvault_wire::leader::{Vouch, Word};
 use tokio::time::sleep;
@@ -95,6 +96,7 @@ impl Gateway {
         purpose: Purpose,
         is_awaited: IsAwaited<'_>,
     ) -> Result<Doubts> {
+        let _timed = Timed::begin(if purpose == Purpose::Commit { "walking a tree" } else { "walking hits" }, "");
         while !unproven.is_empty() {
             walk.met.retain(|met| unproven.contains(&met.block));
             let found = if walk.met.len() >= MAX_ADDRESSES || walk.is_at_the_end() && !walk.met.is_empty() {
@@ -116,6 +118,7 @@ impl Gateway {
 
     /// Fails with the reason if the trees are in doubt for a commit.
     pub(super) async fn check_trees(&self, tops: &[Child], is_awaited: IsAwaited<'_>) -> Result<()> {
+        let _timed = Timed::begin("checking a tree", "");
         self.doubts(tops, Purpose::Commit, is_awaited).await?.into_values().next().map_or(Ok(()), Err)
     }
 

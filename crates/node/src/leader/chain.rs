@@ -14,7 +14,7 @@ use std::{
 use futures::future::join_all;
 use gridvault_api::Pace;
 use gridvault_block::Address;
-use gridvault_platform::Host;
+use gridvault_platform::{Host, Timed};
 use gridvault_protocol::{
     SLOTS,
     checkpoint::Children,
@@ -93,6 +93,7 @@ impl Chain {
     /// Opens the term: has all 12 peers join it, loads the state, and commits the term's first batch. `before` is the
     /// last snapshot of the previous term, if this node led that term too.
     pub async fn open(&self, before: Option<Snapshot>) -> Result<Arc<State>, Fault> {
+        let _timed = Timed::begin("opening a term", "");
         let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(before));
         let (state, first) = loaded?;
         joined?;
