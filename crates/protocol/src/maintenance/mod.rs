@@ -13,6 +13,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::rewrites::MAX_CONTAINERS_AHEAD;
 use self::scrubbing::mending_lacks_room;
 pub use self::{
     conversion::Conversion,

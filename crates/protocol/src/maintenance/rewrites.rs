@@ -12,7 +12,7 @@ use crate::{
 
 /// A container from before a split is deleted only when all the children have rewritten their share. To let a nearly
 /// full grid split, no child gets more than this many containers ahead of the others.
-const MAX_CONTAINERS_AHEAD: usize = 16;
+pub const MAX_CONTAINERS_AHEAD: usize = 16;
 
 /// With a quarter of garbage, each byte that is freed costs three that are copied. That is worth it on any disk.
 const AMPLE_GARBAGE_PERCENT: u8 = 25;

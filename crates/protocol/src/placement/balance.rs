@@ -10,15 +10,16 @@ use std::{
 };
 
 use super::{
-    HealthView, Layout, PlannedChange,
-    layout::{Disk, Vacancy, is_narrow, is_rebalancing, sort_key, tiebreak},
+    HealthView, Layout, NEARLY_FULL, PlannedChange,
+    layout::{Disk, Vacancy, is_narrow, sort_key, tiebreak},
+    splits,
     succession::transfer_slot,
 };
 use crate::{
     SLOTS,
     map::{Holder, Map, Settings, Slot, Supernode},
     prefix::Prefix,
-    report::Survey,
+    report::{DiskReport, Survey},
 };
 
 /// Between these multiples of the mean load, a disk is left alone.
@@ -64,6 +65,7 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
     let mut planner = plan_what_must_move(map, health_view);
     let needed = planner.plan.moves.len();
     planner.level();
+    fullest_first(&mut planner.plan.moves[needed..], health_view);
     if planner.plan.moves.len() == needed {
         planner.plan.stranded_slots = planner.stranded_slots();
     }
@@ -110,6 +112,18 @@ fn plan_what_must_move<'a>(map: &Map, health_view: &'a HealthView) -> Planner<'a
     planner
 }
 
+/// Only some moves begin at once, and backups go on filling the other disks meanwhile.
+fn fullest_first(moves: &mut [Move], health_view: &HealthView) {
+    let mut given = BTreeMap::<Holder, u64>::new();
+    let tightness = |step: &Move| {
+        let given = given.entry(step.from).or_default();
+        let before = std::mem::replace(given, given.saturating_add(health_view.slot_footprint(step.prefix)));
+        let left = |disk: &DiskReport| disk.used_bytes.saturating_sub(before) as f64 / disk.limit_bytes.max(1) as f64;
+        Reverse(sort_key(health_view.disk(step.from).map_or(0.0, left).max(NEARLY_FULL)))
+    };
+    moves.sort_by_cached_key(tightness);
+}
+
 fn has_lost_blocks(supernode: &Supernode, health_view: &HealthView) -> bool {
     health_view.survey(supernode).is_some_and(|survey| survey.lost_blocks > 0)
 }
@@ -128,23 +142,8 @@ impl Plan {
         // Writes wait while both children copy the log, and a split cuts short the checkpoint that would trim it.
         let is_trimmed = |it: &&Supernode| health_view.survey(it).is_some_and(|survey| !survey.awaits_checkpoint);
         let splits = self.splits.iter().filter_map(whole).filter(is_trimmed);
-        // Until a split is over, each peer has the metadata three times. Disks that lack the room for that take one
-        // split at a time, and only once moves have done what they can for them.
-        let mut is_last_resort = self.moves.is_empty() && !is_rebalancing(map, health_view);
-        let mut taken = BTreeMap::<Holder, u64>::new();
-        for supernode in splits {
-            let bytes = health_view.contents(supernode).map_or(0, |contents| contents.headroom());
-            let fits = |slot: &Slot| {
-                let (disk, taken) = (health_view.disk(slot.owner), taken.get(&slot.owner).copied().unwrap_or(0));
-                disk.is_some_and(|disk| disk.limit_bytes.saturating_sub(disk.used_bytes).saturating_sub(taken) > bytes)
-            };
-            if supernode.slots.iter().all(fits) || std::mem::take(&mut is_last_resort) {
-                for slot in &supernode.slots {
-                    taken.entry(slot.owner).and_modify(|taken| *taken = taken.saturating_add(bytes)).or_insert(bytes);
-                }
-                planned_changes.insert(supernode.prefix, PlannedChange::Split);
-            }
-        }
+        let splits = splits::with_room(map, health_view, splits, !self.moves.is_empty());
+        planned_changes.extend(splits.into_iter().map(|prefix| (prefix, PlannedChange::Split)));
         for (prefix, &slot) in &self.leaders {
             if whole(prefix).is_some_and(|supernode| may_lead(supernode.slots[usize::from(slot)].owner)) {
                 planned_changes.entry(*prefix).or_insert(PlannedChange::Lead(slot));
@@ -423,10 +422,7 @@ impl Planner<'_> {
     /// A container with a lost block outlasts a split, and both children then take all of it along when they move (R20).
     fn would_waste_scarce_room(&self, prefix: Prefix) -> bool {
         has_lost_blocks(&self.supernodes[&prefix], self.health_view)
-            && self
-                .layout
-                .counted()
-                .any(|(_, disk)| disk.bytes >= super::succession::NEARLY_FULL * (disk.bytes + disk.room))
+            && self.layout.counted().any(|(_, disk)| disk.bytes >= NEARLY_FULL * (disk.bytes + disk.room))
     }
 
     /// A last resort: splits supernodes whose slots are too wide for any move to relieve an overloaded disk.

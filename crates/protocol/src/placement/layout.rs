@@ -115,6 +115,8 @@ pub(super) struct Disk {
     pub bytes: f64,
     /// How many more bytes it takes to make the disk full, after those that are being copied to it.
     pub room: f64,
+    /// The part of `bytes` that stays on sidelined disks for now.
+    pub parked: f64,
     /// How many slots are being copied to the disk.
     pub arriving: i32,
     pub draining: bool,
@@ -131,6 +133,11 @@ impl Disk {
 
     pub fn fullness_with(&self, bytes: u64) -> f64 {
         (self.bytes + bytes as f64) / self.capacity
+    }
+
+    /// How near to full the disk is about to be. All that are not [`NEARLY_FULL`] count alike.
+    fn tightness(&self) -> f64 {
+        ((self.bytes - self.parked) / (self.bytes + self.room).max(1.0)).max(NEARLY_FULL)
     }
 
     /// Whether the disk would stay clear of being full with a slot of this [footprint](HealthView::slot_footprint).
@@ -221,6 +228,9 @@ impl Layout {
                 disk.arriving += sign as i32;
                 disk.bytes += sign * health_view.slot_bytes(supernode.prefix) as f64;
                 disk.room -= sign * health_view.slot_footprint(supernode.prefix) as f64;
+                if health_view.is_parked(supernode, index) {
+                    disk.parked += sign * health_view.slot_bytes(supernode.prefix) as f64;
+                }
             }
         }
     }
@@ -363,9 +373,9 @@ impl Layout {
 
     /// The best disk for a slot of `prefix`: by `rank`, which may rule a disk out, then by spread, then by load.
     ///
-    /// Among equals it is a disk that the other supernodes can spare, and then the one that can help the fewest of them.
-    /// In a small grid each has only a few to choose from, so the last would often have to take a disk that stands in
-    /// already, and all would wait for that one.
+    /// Among equals it is a disk that the other supernodes can spare, then the one with the most room if room is short,
+    /// and then the one that can help the fewest of them. In a small grid each has only a few to choose from, so the last
+    /// would often have to take a disk that stands in already, and all would wait for that one.
     pub(super) fn choose<R: Ord>(
         &self,
         vacancy: &Vacancy,
@@ -386,8 +396,8 @@ impl Layout {
         for (&holder, disk) in candidates {
             let Some(rank) = rank(holder, disk) else { continue };
             let load = sort_key(disk.load_with(disk.borrowed + weight));
-            let use_to_others = (needed.contains(&holder), Reverse(sort_key(disk.barred)));
-            let mut key = (rank, [0; 2], load, use_to_others, tiebreak(prefix, holder), holder);
+            let preference = (needed.contains(&holder), sort_key(disk.tightness()), Reverse(sort_key(disk.barred)));
+            let mut key = (rank, [0; 2], load, preference, tiebreak(prefix, holder), holder);
             let is_best = |key: &_| best.as_ref().is_none_or(|best| key < best);
             // The placement checks are costly, so they are made only for a disk that would be the best if uncrowded.
             if is_best(&key) && vacancy.admits(holder.node) {

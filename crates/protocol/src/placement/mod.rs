@@ -20,6 +20,7 @@ mod membership;
 mod merge;
 mod preview;
 mod sidelines;
+mod splits;
 mod succession;
 #[cfg(test)]
 pub(crate) mod tests;

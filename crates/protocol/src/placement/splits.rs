@@ -1,0 +1,60 @@
+//! Which of the planned splits the disks have room for (R13).
+//!
+//! A split takes room until it is over, and holds up the moves of its supernode, which would free some. One full disk stops
+//! nearly all backups. So on disks that are nearly full, moves and repairs go first.
+
+use std::collections::BTreeMap;
+
+use super::{
+    HealthView, NEARLY_FULL,
+    layout::{FULL_ENOUGH, is_rebalancing},
+};
+use crate::{
+    SLOTS,
+    maintenance::MAX_CONTAINERS_AHEAD,
+    map::{Holder, Map, Supernode},
+    prefix::Prefix,
+};
+
+/// Those of `due` that may begin now. If there is room for none, one does once the grid has nothing else to do.
+pub(super) fn with_room<'a>(
+    map: &Map,
+    health_view: &HealthView,
+    due: impl Iterator<Item = &'a Supernode>,
+    has_planned_moves: bool,
+) -> Vec<Prefix> {
+    let mut due = due.peekable();
+    let Some(first) = due.peek().map(|supernode| supernode.prefix) else { return Vec::new() };
+    let has_a_move =
+        |it: &Supernode| (0..SLOTS).any(|at| it.slots[at].absent_owner.is_none() && health_view.is_moving(it, at));
+    let share = if has_planned_moves || map.supernodes.values().any(has_a_move) { NEARLY_FULL } else { FULL_ENOUGH };
+
+    let mut taken = BTreeMap::<Holder, f64>::new();
+    let take = |taken: &mut BTreeMap<Holder, f64>, supernode: &Supernode, bytes: f64| {
+        supernode.slots.iter().for_each(|slot| *taken.entry(slot.owner).or_default() += bytes);
+    };
+    for child in map.supernodes.values().filter(|it| health_view.is_splitting(it)) {
+        take(&mut taken, child, passing_bytes(map, health_view, child));
+    }
+    let mut begun = Vec::new();
+    for supernode in due {
+        let bytes = passing_bytes(map, health_view, supernode);
+        let fits = |owner: Holder| {
+            let needed = taken.get(&owner).unwrap_or(&0.0) + bytes;
+            health_view.disk(owner).is_some_and(|it| it.used_bytes as f64 + needed <= share * it.limit_bytes as f64)
+        };
+        if supernode.slots.iter().all(|slot| fits(slot.owner)) {
+            take(&mut taken, supernode, bytes);
+            begun.push(supernode.prefix);
+        }
+    }
+    let is_last_resort = begun.is_empty() && !has_planned_moves && !is_rebalancing(map, health_view);
+    if is_last_resort { vec![first] } else { begun }
+}
+
+/// What each owner has beyond its slot until the split is over: the metadata twice more, and the containers that one child
+/// has rewritten and the other has not.
+fn passing_bytes(map: &Map, health_view: &HealthView, supernode: &Supernode) -> f64 {
+    let ahead = MAX_CONTAINERS_AHEAD as f64 * f64::from(map.settings.container_length());
+    health_view.contents(supernode).map_or(0.0, |it| it.headroom() as f64 + ahead.min(it.slot_bytes() as f64) / 2.0)
+}
