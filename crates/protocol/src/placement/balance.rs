@@ -343,7 +343,8 @@ impl Planner<'_> {
                     leads,
                     tiebreak(prefix, to),
                 );
-                let helps = disk.load_with(self.layout.weight(prefix) * (1.0 + LEAST_GAIN)) < load;
+                // A stand-in takes its slots' new writes, and may do so for hours.
+                let helps = disk.load_with(disk.borrowed + self.layout.weight(prefix) * (1.0 + LEAST_GAIN)) < load;
                 if !helps || best.is_some_and(|(best, _)| best <= rank) {
                     continue;
                 }
@@ -473,11 +474,16 @@ impl Planner<'_> {
     fn spread_leaders(&mut self) {
         let nodes = self.layout.counted_nodes();
         let too_much = LEADS_TOO_MUCH / nodes.len() as f64;
+        // With few supernodes, some nodes must lead one more than the mean. To make them fewer would help no backup, and nor
+        // would relieving a node that leads as much in narrower ones.
+        let unavoidable = |it: &Supernode| {
+            let (leads, share) = (self.layout.leads(it.leading_slot().owner.node), it.prefix.share());
+            Some(leads).filter(|leads| *leads <= (1.0 / (nodes.len() as f64 * share)).ceil() * share)
+        };
+        let tolerated = self.supernodes.values().filter_map(unavoidable).fold(too_much, f64::max);
         for supernode in self.supernodes.values() {
             let (from, share) = (supernode.leading_slot().owner.node, supernode.prefix.share());
-            // With few supernodes, some nodes must lead one more than the mean. To make them fewer would help no backup.
-            let unavoidable = (1.0 / (nodes.len() as f64 * share)).ceil() * share;
-            if self.layout.leads(from) <= too_much.max(unavoidable) {
+            if self.layout.leads(from) <= tolerated {
                 continue;
             }
             let fit = supernode.slots.iter().enumerate();
