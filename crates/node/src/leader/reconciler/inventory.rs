@@ -52,21 +52,29 @@ impl Reconciler {
 
         let mut findings = compare(state, supernode, holdings);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
-        let owners_suffice = heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach);
-        if owners_suffice {
+        if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
             self.reach.handle(Event::Inventory(&findings, holdings));
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
-        // Commits wait for a term's first survey, and whoever has just been replaced is likely to be late with this too.
-        if owners_suffice && self.last_survey().is_none() {
-            let is_absent = |it: &Shard| supernode.slots[usize::from(it.slot)].absent_owner == Some(it.holder);
-            let is_late =
-                join_all(unheard.iter().map(async |it| is_absent(it) && !self.is_prompt(it.holder.node).await)).await;
-            unheard = unheard.into_iter().zip(is_late).filter_map(|(it, is_late)| (!is_late).then_some(it)).collect();
+        // Commits wait for a term's surveys until its last batch is decided, and whoever has just been replaced is likely to
+        // be late with this too. Such a holder is asked only if the others have too little.
+        let mut late = Vec::new();
+        if heard == SLOTS && self.last_survey().is_none_or(|survey| survey.undecided) {
+            let mut is_prompt = join_all(unheard.iter().map(|it| self.is_prompt(it.holder.node))).await.into_iter();
+            late.extend(unheard.extract_if(.., |_| is_prompt.next() == Some(false)));
         }
         if !unheard.is_empty() {
             has_ended |= self.ask_holders(&mut unheard, holdings, supernode, INVENTORY_TIMEOUT).await;
             findings = compare(state, supernode, holdings);
+        }
+        let has_too_little = || {
+            findings.iter().any(Finding::is_out_of_reach)
+                || summarize(state, supernode, holdings, &findings).is_short_of_fragments()
+        };
+        if !late.is_empty() && has_too_little() {
+            has_ended |= self.ask_holders(&mut late, holdings, supernode, INVENTORY_TIMEOUT).await;
+            findings = compare(state, supernode, holdings);
+            unheard.extend(late);
         }
         // An owner that has yet to answer in this term is left to the next survey, which writers are waiting for.
         unheard.extend(owners.into_iter().filter(|owner| holdings[usize::from(owner.slot)].owner.is_some()));
