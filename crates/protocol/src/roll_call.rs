@@ -100,7 +100,13 @@ impl Tally {
         self.word_on(supernode).is_some_and(Option::is_none)
     }
 
-    pub fn word_on(&self, supernode: &Supernode) -> Option<&Option<Vec<Spread>>> {
+    /// Whether its leader has answered without vouching for it, so that no other answer can make it pass.
+    pub fn has_failed(&self, supernode: &Supernode) -> bool {
+        self.answers.contains_key(&supernode.leading_slot().owner.node)
+            && self.word_on(supernode).is_none_or(Option::is_none)
+    }
+
+    fn word_on(&self, supernode: &Supernode) -> Option<&Option<Vec<Spread>>> {
         self.answers.get(&supernode.leading_slot().owner.node)?.whole.get(&(supernode.prefix, supernode.term))
     }
 

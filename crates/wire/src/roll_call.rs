@@ -134,8 +134,8 @@ where
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
         roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
         for it in &unproven {
-            let (has_word, awaits_a_disk) = (tally.word_on(it).is_some(), tally.awaits_a_disk(it));
-            tracing::debug!(target: "late", prefix = ?it.prefix, has_word, awaits_a_disk, "a supernode fails a roll call");
+            let (by_its_leader, awaits_a_disk) = (tally.has_failed(it), tally.awaits_a_disk(it));
+            tracing::debug!(target: "late", prefix = ?it.prefix, by_its_leader, awaits_a_disk, "a supernode fails a roll call");
         }
         let may_pass =
             unproven.iter().any(|it| !tally.is_ruled_out(it) && (!failed_before(it) || tally.awaits_a_disk(it)));
@@ -178,13 +178,13 @@ where
     nodes.extend(supernodes.iter().flat_map(|supernode| supernode.holders()).map(|(_, holder)| holder.node));
     let ask = |node| ask(node, tally.heard(node)).map(move |answer| (node, answer));
     let mut answers: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
-    // No node is waited for once every supernode has passed.
-    let mut passed = 0;
-    while passed < supernodes.len()
+    // No node is waited for once every supernode is decided. The holders of one that has failed are likely to be late.
+    let mut decided = 0;
+    while decided < supernodes.len()
         && let Some((node, answer)) = answers.next().await
     {
         answer.into_iter().for_each(|presence| tally.note(node, presence));
-        passed += supernodes[passed..].iter().take_while(|supernode| tally.passes(supernode)).count();
+        decided += supernodes[decided..].iter().take_while(|it| tally.passes(it) || tally.has_failed(it)).count();
     }
-    supernodes[passed..].iter().copied().filter(|supernode| !tally.passes(supernode)).collect()
+    supernodes.iter().copied().filter(|supernode| !tally.passes(supernode)).collect()
 }
