@@ -67,7 +67,7 @@ class Watch:
 
     def ask(self) -> None:
         try:
-            self.statuses.append(self.grid.status())
+            self.statuses.append(self.grid.status() | {"seen_at": time.time()})
         except Broken:
             # Terms are counted from any status to the next, and a grid that gives none is not seen to settle.
             pass
@@ -102,6 +102,7 @@ class Watch:
             f"{min(it.free_memory for it in samples) / GB:.0f} GB free; "
             f"largest node {max(map(peak_memory_bytes, self.grid.pids('node').values())) / MB:.0f} MB",
             explain_generator(night),
+            explain_fullest(night, self.statuses),
         ]
 
 
@@ -115,10 +116,13 @@ def explain_disks(night: Night, disks: int, samples: list[Sample], later: list[S
     backups = [it for record in night.records for it in record.backups]
     read, gigabytes = night.acknowledged_bytes(), max(1, night.mean_rate() * night.seconds) / GB
     costs, shares = samples[-1].costs - samples[0].costs, arm_shares(samples[0], samples[-1])
+    stalls = sorted(it.stall for it in backups)
     rates = night.rates(WINDOW_SECONDS)[:: WINDOW_SECONDS * TICKS_A_SECOND]
     return [
         f"MB/s a disk: mean {night.mean_rate() / disks / MB:.1f}; each {WINDOW_SECONDS} s "
         + " ".join(f"{rate / disks / MB:.0f}" for rate in rates),
+        f"stalls: median {statistics.median(stalls):.1f} s, 99% {stalls[len(stalls) * 99 // 100]:.1f}; longest "
+        + " ".join(f"{it:.1f}" for it in greatest_by_window(night, [(it.ended, it.stall) for it in backups])),
         f"arms busy: mean {statistics.fmean(shares):.0%}, busiest {max(shares):.0%}, longest queue "
         f"{max(queued for it in samples for _, queued in it.loads.values()):.1f} s; busiest % each {WINDOW_SECONDS} s "
         + " ".join(f"{100 * max(arm_shares(*pair)):.0f}" for pair in windows(samples)),
@@ -128,6 +132,22 @@ def explain_disks(night: Night, disks: int, samples: list[Sample], later: list[S
         f"{len(backups)} backups read {read / GB:.1f} GB: {sum(it.new_bytes for it in backups) / read:.1%} new, "
         f"{sum(it.sent_bytes for it in backups) / read:.1%} sent",
     ]
+
+
+def greatest_by_window(night: Night, figures: list[tuple[float, float]]) -> list[float]:
+    """For each window of the night, and for the one after it. Each figure comes with its time."""
+    greatest = [0.0] * (int(night.seconds) // WINDOW_SECONDS + 1)
+    for moment, figure in figures:
+        if 0 <= (window := int((moment - night.start) // WINDOW_SECONDS)) < len(greatest):
+            greatest[window] = max(greatest[window], figure)
+    return greatest
+
+
+def explain_fullest(night: Night, statuses: list[Status]) -> str:
+    nodes = [(it["seen_at"], node) for it in statuses if "seen_at" in it for node in it["nodes"]]
+    percents = [(moment, 100 * node["used_bytes"] / max(1, node["capacity_bytes"])) for moment, node in nodes]
+    refusing = max(sum(node["full_disks"] for node in it["nodes"]) for it in statuses)
+    return f"{refusing} disks full; fullest % " + " ".join(f"{it:.0f}" for it in greatest_by_window(night, percents))
 
 
 def explain_generator(night: Night) -> str:
