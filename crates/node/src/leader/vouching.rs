@@ -14,7 +14,7 @@ use crate::wait::within;
 impl Leader {
     /// Whether the leader can tell by now if anything is lost.
     pub fn has_surveyed(&self) -> bool {
-        self.report().survey.is_some_and(|survey| !survey.undecided)
+        self.report().survey.is_some_and(|survey| self.reach.read().can_tell(&survey))
     }
 
     /// Whether the blocks that are out of reach could be read only with disks that have been given up.

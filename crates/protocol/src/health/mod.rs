@@ -164,6 +164,8 @@ pub enum Event<'a> {
     ReadFailed(&'a State, &'a [FailedRead]),
     /// A fill has ended, at these offsets of the slots' files. The check was begun before the owners were asked.
     Repaired(Repair<'a>, [u32; SLOTS], Check),
+    /// The leader has read every unconfirmed block, in this term.
+    LastBatchRead,
     /// A previous owner has verified its file of this container and slot.
     CheckedPreviousOwner(File, Holder),
     /// Repair could not get these blocks, and says whether the log has recorded them as lost.
@@ -213,6 +215,9 @@ pub struct SupernodeHealth {
     inventory_version: u64,
     suspects: BTreeSet<File>,
     damaged: Damaged,
+    /// `None` until the leader has read the unconfirmed blocks, or some read or repair has failed. A failure is final. No
+    /// note keeps it, since the next leader reads them anew.
+    is_last_batch_readable: Option<bool>,
     strays: Strays,
     survey: Option<Survey>,
 }
@@ -233,6 +238,7 @@ impl SupernodeHealth {
             inventory_version,
             suspects,
             damaged,
+            is_last_batch_readable: None,
             strays,
             survey,
         }
@@ -240,7 +246,16 @@ impl SupernodeHealth {
 
     /// `now` may be counted from any fixed moment.
     pub fn handle(&mut self, event: Event, now: Duration) -> Vec<Effect> {
+        let tells_of_a_failure = match &event {
+            Event::Map(map) => !map.failed_reads.of(self.supernode.prefix).is_empty(),
+            Event::Repaired(repair, ..) => repair.filled.unreadable.values().any(|indexes| !indexes.is_empty()),
+            event => matches!(event, Event::ReadFailed(..)),
+        };
+        if tells_of_a_failure {
+            self.is_last_batch_readable = Some(false);
+        }
         match event {
+            Event::LastBatchRead => _ = self.is_last_batch_readable.get_or_insert(true),
             Event::Map(map) => {
                 self.newest_note = FailedReads::newest(map);
                 return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix));
@@ -417,8 +432,15 @@ impl SupernodeHealth {
     /// The sets of disks that hold some container. `None` unless a survey has shown that every block can be read.
     pub fn spreads_if_whole(&self, state: &State, supernode: &Supernode) -> Option<Vec<Spread>> {
         let survey = self.survey(state, supernode)?;
-        let is_whole = !survey.suspects_a_loss() && !survey.undecided && !survey.has_quarantine && !self.is_outdated();
+        let is_whole =
+            !survey.suspects_a_loss() && self.can_tell(&survey) && !survey.has_quarantine && !self.is_outdated();
         is_whole.then(|| [survey.spreads, survey.unconfirmed_spreads].concat())
+    }
+
+    /// Whether the survey shows if anything is lost. A last batch that has been read is as good as any other, although it
+    /// stays unconfirmed until all 12 owners have it.
+    pub fn can_tell(&self, survey: &Survey) -> bool {
+        !survey.undecided || (self.is_last_batch_readable == Some(true) && !survey.has_short_batch)
     }
 
     // What readers read.

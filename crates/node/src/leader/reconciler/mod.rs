@@ -8,6 +8,7 @@
 //! next. What can be read is decided in `protocol/health`, and which tasks are due in `protocol/maintenance`.
 
 mod inventory;
+mod last_batch;
 mod maintenance;
 mod release;
 mod rescue;
@@ -23,7 +24,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, channel::mpsc};
+use futures::{FutureExt, StreamExt, channel::mpsc};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
@@ -142,6 +143,7 @@ impl Reconciler {
         tokio::select! {
             biased;
             () = self.keep_surveying(&lingerer) => {}
+            () = self.read_last_batch().then(|()| std::future::pending()) => {}
             () = lingering.for_each_concurrent(None, |tasks| tasks) => {}
         }
     }
