@@ -19,6 +19,10 @@ const LONGEST_FAILOVER: Duration = Duration::from_secs(2);
 const GRACE_FACTOR: f64 = 1.5;
 /// The three writes of a small backup take about this long on hard disks that have been busy.
 const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// A failover may have waited for a starved node, and then says nothing of the disks. So the grace is also at most the time
+/// for a gateway's next retry, and for so many commits.
+const RETRY: Duration = Duration::from_millis(400);
+const COMMITS_IN_A_GRACE: u32 = 8;
 /// No write gives way for longer. Most begin to wait at the fence, so with less they would all cut the grace short.
 const LONGEST_WAIT: Duration = LONGEST_FAILOVER.saturating_add(LONGEST_GRACE);
 
@@ -40,10 +44,12 @@ impl Failovers {
         });
     }
 
-    pub(super) fn note_batch(&self, prefix: Prefix) {
+    /// `delay` tells how long a commit has lately waited for the disk.
+    pub(super) fn note_batch(&self, prefix: Prefix, delay: impl FnOnce() -> Duration) {
         self.0.send_if_modified(|State { fenced, grace_ends }| {
             let took = fenced.remove(&prefix).map(|since| since.elapsed()).filter(|took| *took < LONGEST_WAIT);
-            let ends = took.map(|took| Instant::now() + took.mul_f64(GRACE_FACTOR).min(LONGEST_GRACE));
+            let grace = took.map(|took| took.mul_f64(GRACE_FACTOR).min(RETRY + COMMITS_IN_A_GRACE * delay()));
+            let ends = grace.map(|grace| Instant::now() + grace.min(LONGEST_GRACE));
             *grace_ends = ends.max(*grace_ends);
             ends.is_some()
         });
@@ -89,7 +95,7 @@ mod tests {
         let batches = async |failovers: &Failovers| {
             for _ in 0..100 {
                 sleep(Duration::from_millis(20)).await;
-                failovers.note_batch(Prefix::default());
+                failovers.note_batch(Prefix::default(), || Duration::from_millis(400));
             }
         };
         assert_eq!(wait_ms(batches).await, 50);
@@ -99,9 +105,18 @@ mod tests {
     async fn a_write_that_has_waited_through_a_slow_failover_waits_through_its_grace_too() {
         let batch = async |failovers: &Failovers| {
             sleep(Duration::from_millis(1900)).await;
-            failovers.note_batch(Prefix::default());
+            failovers.note_batch(Prefix::default(), || Duration::from_millis(400));
         };
         assert_eq!(wait_ms(batch).await, 1900 + LONGEST_GRACE.as_millis());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_failover_on_a_quick_disk_has_a_short_grace() {
+        let batch = async |failovers: &Failovers| {
+            sleep(Duration::from_millis(1900)).await;
+            failovers.note_batch(Prefix::default(), || Duration::ZERO);
+        };
+        assert_eq!(wait_ms(batch).await, 1900 + RETRY.as_millis());
     }
 
     #[tokio::test(start_paused = true)]

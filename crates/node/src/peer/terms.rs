@@ -217,7 +217,7 @@ impl Terms {
             }
         }
         self.store.commit_batch(edits, direct_write, pace).await?;
-        self.failovers.note_batch(shard.prefix);
+        self.failovers.note_batch(shard.prefix, || self.store.timing().delay);
         let mut status = replica.status.lock();
         status.log.push(link.position, end);
         status.taken = status.taken.max(link.position);

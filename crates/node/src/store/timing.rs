@@ -170,7 +170,7 @@ impl Store {
         drop(self.run(write).await);
     }
 
-    pub(super) fn timing(&self) -> Timing {
+    pub fn timing(&self) -> Timing {
         let now = self.timer.started.elapsed();
         let commits = self.timer.meter.lock().timing(self.volume.work(), now);
         let counts = self.volume.read_counts();
