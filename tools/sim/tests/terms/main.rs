@@ -37,6 +37,7 @@ mod resuming;
 mod retiring;
 mod returning;
 mod reused_segments;
+mod roll_after_failover;
 mod room_for_repair;
 mod scrubs;
 mod second_grid;

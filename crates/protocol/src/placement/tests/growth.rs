@@ -215,3 +215,55 @@ fn a_full_disk_in_a_level_grid_gives_one_slot_to_a_disk_that_has_room_if_there_i
         assert_eq!(givers, Vec::from_iter(others_have_room.then_some(full)));
     }
 }
+
+/// Its 16 supernodes are too few for the 3 nodes that have just joined, and the old disks are so full.
+fn grown_grid(percent: u64) -> Grid {
+    let mut grid = Grid::new(alike(0..16));
+    grid.compressed_bytes = 16 * TB * percent / 100 * 9 / 12;
+    grid.add(alike(16..19));
+    grid.work();
+    grid
+}
+
+#[test]
+fn r13_on_nearly_full_disks_moves_go_before_splits() {
+    let begins_a_split = |percent| {
+        let grid = grown_grid(percent);
+        let changes = plan(&grid.map, &grid.health_view()).planned_changes(&grid.map, &grid.health_view());
+        assert!(changes.values().any(|it| matches!(it, PlannedChange::Move(_))));
+        changes.values().any(|it| *it == PlannedChange::Split)
+    };
+    assert_eq!([50, 80].map(begins_a_split), [true, false]);
+}
+
+#[test]
+fn r13_the_fullest_disk_gives_a_slot_away_first() {
+    for fullest in Vec::from_iter(grown_grid(80).up.into_keys().take(16)) {
+        let mut grid = grown_grid(80);
+        grid.disk(fullest).used_bytes += TB / 20;
+        assert_eq!(plan(&grid.map, &grid.health_view()).moves[0].from.node, fullest);
+    }
+}
+
+#[test]
+fn r13_where_room_is_short_the_disks_that_have_the_most_stand_in() {
+    let mut grid = Grid::new(alike(0..64));
+    grid.compressed_bytes = 64 * TB * 78 / 100 * 9 / 12;
+    grid.work();
+    let nodes = Vec::from_iter(grid.up.keys().copied());
+    nodes.iter().step_by(2).for_each(|node| grid.disk(*node).used_bytes += TB / 20);
+    grid.kill(nodes[0]);
+    grid.fail_over();
+    let stand_ins = Vec::from_iter(grid.map.slots().filter(|it| it.absent_owner.is_some()).map(|it| it.owner.node));
+    assert!(!stand_ins.is_empty() && nodes.iter().step_by(2).all(|fuller| !stand_ins.contains(fuller)));
+}
+
+#[test]
+fn splits_alone_move_no_leader() {
+    let mut grid = Grid::new(alike(0..48));
+    let some = Vec::from_iter(grid.map.supernodes.keys().copied().step_by(5));
+    let split = Cause { planned_change: Some(PlannedChange::Split), ..Cause::default() };
+    grid.end_terms(some.into_iter().map(|prefix| (prefix, split.clone())));
+    grid.work();
+    assert_eq!(plan(&grid.map, &grid.health_view()).leaders, BTreeMap::new());
+}
