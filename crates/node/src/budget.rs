@@ -10,6 +10,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::select_all;
 use gridvault_protocol::{
     maintenance::Load,
     map::{Map, Settings},
@@ -28,15 +29,16 @@ const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
 const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A change of the budget is noticed this soon, even by work that is already waiting.
 const LONGEST_SLEEP: Duration = Duration::from_millis(250);
-/// Each recoding holds all 12 files of a container in memory. The limit is for each urgency.
-const RECODINGS_AT_ONCE: usize = 2;
+/// Each recoding holds all 12 files of a container in memory, so a node has only these turns. Each is for work of at least
+/// this urgency, so that none waits only for work that rests far longer.
+const RECODINGS: [Urgency; 3] = [Urgency::Low, Urgency::Normal, Urgency::Awaited];
 
 pub struct Budget {
     map: watch::Receiver<Option<Arc<Map>>>,
     busy_until: Arc<Mutex<Instant>>,
     account: Arc<Mutex<Account>>,
     scrub_account: Mutex<Account>,
-    recodings: Arc<[Semaphore; Urgency::Awaited as usize + 1]>,
+    recodings: Arc<[Semaphore; RECODINGS.len()]>,
 }
 
 struct Account {
@@ -53,13 +55,16 @@ impl Account {
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
         let busy_until = Arc::new(Mutex::new(Instant::now()));
-        let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(RECODINGS_AT_ONCE)));
+        let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(1)));
         Self { map, busy_until, account: Arc::new(Account::new()), scrub_account: Account::new(), recodings }
     }
 
     /// Waits until one of the node's leaders may recode a container. The turn ends when the result is dropped.
     pub async fn turn_to_recode(&self, urgency: Urgency) -> impl Send {
-        self.recodings[urgency as usize].acquire().await
+        // Without backups, work hardly rests.
+        let urgency = if self.is_busy() { urgency } else { urgency.max(Urgency::Normal) };
+        let open = self.recodings.iter().zip(RECODINGS).filter(|(_, least)| urgency >= *least);
+        select_all(open.map(|(turn, _)| Box::pin(turn.acquire()))).await.0
     }
 
     /// The same budget, with a bucket of its own for scheduled scrubs.
@@ -172,6 +177,17 @@ mod tests {
         assert_eq!(tenths(Urgency::Critical, false).await, 1);
         assert_eq!(tenths(Urgency::Normal, true).await, 30);
         assert_eq!(tenths(Urgency::Awaited, true).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_recodes_three_containers_at_most_and_lesser_work_never_has_all_the_turns() {
+        use Urgency::*;
+        use futures::FutureExt;
+        let budget = Budget::new(watch::channel(None).1);
+        budget.yield_to_clients();
+        let turns =
+            [Deferrable, Deferrable, High, Normal, Awaited, Awaited].map(|it| budget.turn_to_recode(it).now_or_never());
+        assert_eq!(turns.each_ref().map(Option::is_some), [true, false, true, false, true, false]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -127,3 +127,20 @@ fn r10_a_busy_hard_disk_attests_by_its_syncs_unless_it_has_stopped_answering_rea
     grid.wait(Duration::from_secs(5));
     assert_eq!(attestations(), 0);
 }
+
+#[test]
+fn r9_a_scrub_beside_backups_reads_files_in_pieces_and_mends_their_rot() {
+    let mut shape = Shape { nodes: 12, ..Shape::to_scale(Hardware::EXACT_HARD_DISK) };
+    shape.settings.slots_per_node = 0;
+    let grid = SimGrid::new(1, shape);
+    let root = grid.back_up_to_scale("old", 2000);
+    grid.settle();
+    grid.rot_containers(&grid.peers()[..3]);
+    let running = steady_backups(&grid, 20);
+    grid.carry_out(AdminCommand::Scrub);
+    assert_served(&grid, running);
+    grid.assert_reached("a file that is verified in pieces");
+
+    grid.strike(&grid.peers()[9..], ProcessFault::Kill);
+    assert_eq!(grid.read(&root), Ok(()));
+}

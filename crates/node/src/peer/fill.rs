@@ -138,12 +138,11 @@ struct Image {
 }
 
 impl Image {
-    /// Starts from the fragments that this disk already has, on its device.
-    fn from_disk(volume: &Volume, request: Fill) -> Self {
+    /// Starts from the fragments that this disk already has, on its device. `head` has been read from its `file`.
+    fn from_disk(volume: &Volume, request: Fill, file: Option<FileName>, head: Salvaged) -> Self {
         let Fill { shard, container, length, parity_four, wanted, recoded, absent, .. } = request;
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
-        let file = container_file(volume, shard.prefix, container, shard.slot).inspect(|file| volume.evict(*file));
-        let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_all(file));
+        let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_more(file, head, usize::MAX));
         let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
         let asked = Extent { end: length, gap: None, parity_four };
         let mut changed = bytes.len() < asked.for_parity_four() as usize;
@@ -340,7 +339,9 @@ impl Filler {
         }
         let (share, last_resorts) = (self.share_of_room(&request), request.last_resorts.clone());
         let takes_over = request.takes_over.clone();
-        let read = self.store.run(move |volume| Ok(Image::from_disk(volume, request)));
+        let file = container_file(&self.store.volume, shard.prefix, container, shard.slot);
+        let head = self.read_head(file, urgency).await.unwrap_or_default();
+        let read = self.store.run(move |volume| Ok(Image::from_disk(volume, request, file, head)));
         let mut image = self.store.in_background(urgency, read).await?;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
         let known = self.checks.of_file(&shard, container);
@@ -698,6 +699,18 @@ impl Filler {
             self.sweeper.schedule(shard.prefix);
         }
         Ok(())
+    }
+
+    /// A hard disk reads all but the file's last piece ahead, so that no commit waits for all of it.
+    async fn read_head(&self, file: Option<FileName>, urgency: Urgency) -> Option<Salvaged> {
+        let (file, step_bytes) = (file.filter(|_| self.store.is_contended())?, self.step_bytes);
+        let mut head = Salvaged::default();
+        for _ in 1..self.store.volume.length(file)?.div_ceil(step_bytes as u64) {
+            gridvault_protocol::mark("a file that is verified in pieces");
+            let read = self.store.run(move |volume| volume.salvage_more(file, head, step_bytes));
+            head = self.store.in_background(urgency, read).await.ok()?;
+        }
+        Some(head)
     }
 
     /// A hard disk gets the file in pieces, so that no commit waits for all of it.

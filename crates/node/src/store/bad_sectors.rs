@@ -76,6 +76,22 @@ impl Volume {
         self.whole_length(name)?.map_or(Ok(Salvaged::default()), |length| self.salvage(name, 0, length))
     }
 
+    /// Salvages up to `most` more bytes of a file that is read whole, from the device.
+    pub fn salvage_more(&self, name: FileName, mut so_far: Salvaged, most: usize) -> io::Result<Salvaged> {
+        let offset = so_far.bytes.len();
+        if offset == 0 {
+            self.evict(name);
+        }
+        let Some(length) = self.whole_length(name)? else { return Ok(Salvaged::default()) };
+        let more = self.salvage(name, offset as u64, most.min(length.saturating_sub(offset)))?;
+        if offset == 0 {
+            return Ok(more);
+        }
+        so_far.bytes.extend(more.bytes);
+        so_far.has_bad_sectors |= more.has_bad_sectors;
+        Ok(so_far)
+    }
+
     /// Salvages a whole file that the disk can do without. A file that is too long to read must be damaged, and is
     /// returned as empty.
     pub fn salvage_or_empty(&self, name: FileName) -> io::Result<Vec<u8>> {

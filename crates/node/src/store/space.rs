@@ -142,16 +142,22 @@ impl Store {
         self.volume.used_bytes().saturating_sub(self.volume.passing_bytes().min(held))
     }
 
-    /// For a new checkpoint beside the old one, and a round result that names every block. With small blocks, it can be
-    /// most of the disk.
+    /// For round results that name every block, which all chains get at once, and for one chain's new checkpoint beside its
+    /// old one. A checkpoint that finds no room gives back what it took, and waits. With small blocks, this can be half the disk.
+    fn headroom_for_state(&self) -> u64 {
+        self.volume.state_bytes() + self.volume.largest_state_bytes()
+    }
+
+    /// In the file system, compaction's copies share that room. They may exceed the capacity.
     pub(super) fn headroom_bytes(&self) -> u64 {
-        2 * self.volume.state_bytes()
+        (self.headroom_for_state() + self.volume.margin(LEFT_BY_CONTAINERS)).min(2 * self.volume.state_bytes())
     }
 
     fn bytes_until_full(&self) -> Option<u64> {
         let reserve = reserve(self.capacity_bytes);
         let (headroom, space) = (self.headroom_bytes(), self.volume.space());
-        let of_capacity = self.capacity_bytes.checked_sub(self.counted_bytes() + reserve.max(reserve / 2 + headroom));
+        let kept = reserve.max(reserve / 2 + self.headroom_for_state());
+        let of_capacity = self.capacity_bytes.checked_sub(self.counted_bytes() + kept);
         let of_file_system = space.free_bytes.checked_sub(self.volume.margin(LEFT_BY_BACKUPS) + headroom);
         of_capacity.min(of_file_system).filter(|_| !self.volume.is_overflowing())
     }

@@ -98,8 +98,8 @@ impl Drop for Reservation {
 struct Sizes {
     lengths: BTreeMap<FileName, u64>,
     used_bytes: u64,
-    /// The part of `used_bytes` that is in logs and checkpoints.
-    state_bytes: u64,
+    /// The part of `used_bytes` that is in each chain's log and checkpoint.
+    state_bytes: BTreeMap<Prefix, u64>,
     space: Space,
     /// They count in the lengths above.
     tails: Tails,
@@ -116,7 +116,10 @@ impl Volume {
             files.list()?.into_iter().partition(|(path, _)| path.starts_with(REJOINED));
         let has_set_aside = others.iter().any(|(path, _)| path.starts_with(super::set_aside::SET_ASIDE)).into();
         let lengths: BTreeMap<_, _> = others.into_iter().filter_map(ours).collect();
-        let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
+        let mut state_bytes = BTreeMap::new();
+        for (chain, length) in lengths.iter().filter_map(|(name, length)| Some((chain_of_state(*name)?, length))) {
+            *state_bytes.entry(chain).or_default() += length;
+        }
         let sizes = Sizes {
             used_bytes: lengths.iter().filter(|(name, _)| !name.is_preallocated()).map(|(_, length)| length).sum(),
             state_bytes,
@@ -270,7 +273,12 @@ impl Volume {
     }
 
     pub fn state_bytes(&self) -> u64 {
-        self.sizes.lock().state_bytes
+        self.sizes.lock().state_bytes.values().sum()
+    }
+
+    /// The same for the one chain that has the most.
+    pub(super) fn largest_state_bytes(&self) -> u64 {
+        self.sizes.lock().state_bytes.values().copied().max().unwrap_or(0)
     }
 
     /// The file system's size and free space when they were last measured, less what the tails will take. The ballast
@@ -775,8 +783,8 @@ fn empty_if_missing<T: Default>(error: io::Error) -> io::Result<T> {
     if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) }
 }
 
-fn is_state(name: FileName) -> bool {
-    matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Run(_)))
+fn chain_of_state(name: FileName) -> Option<Prefix> {
+    if let FileName::Chain(chain, ChainFile::Log | ChainFile::Run(_)) = name { Some(chain) } else { None }
 }
 
 pub(super) fn check_length(name: FileName, length: u64) -> io::Result<()> {
@@ -800,8 +808,11 @@ impl Sizes {
         if !name.is_preallocated() {
             self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
         }
-        if is_state(name) {
-            self.state_bytes = self.state_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        if let Some(chain) = chain_of_state(name) {
+            match self.state_bytes.get(&chain).unwrap_or(&0) + new.unwrap_or(0) - old.unwrap_or(0) {
+                0 => self.state_bytes.remove(&chain),
+                bytes => self.state_bytes.insert(chain, bytes),
+            };
         }
         old
     }

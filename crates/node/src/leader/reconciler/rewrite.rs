@@ -140,16 +140,17 @@ impl Reconciler {
             gridvault_protocol::mark("a recoded container");
         }
 
-        let (length, rows) = (new.length(), new.rows.map(Bytes::from));
-        let share = |slot: u8| {
-            let sources = recodings.iter().map(|(_, from, _)| from.container).collect();
-            let recoded = Recoded { sources, leaves_room, row: rows[usize::from(slot)].clone() };
-            Share { length, parity_four: 0, wanted: wanted.clone(), recoded }
-        };
+        let (length, mut rows) = (new.length(), new.rows.map(Bytes::from));
         for slots in self.turns_of_owners()? {
+            let share = |slot: u8| {
+                let sources = recodings.iter().map(|(_, from, _)| from.container).collect();
+                let recoded = Recoded { sources, leaves_room, row: rows[usize::from(slot)].clone() };
+                Share { length, parity_four: 0, wanted: wanted.clone(), recoded }
+            };
             let fill = |urgency| self.fill(into, share, &slots, urgency);
             let filled = hurried_once(|| self.is_space_awaited(), urgency, fill).await?.filled;
             self.record_losses(filled.unreadable_among(&copies), &filled).await?;
+            slots.iter().for_each(|slot| rows[usize::from(*slot)] = Bytes::new());
         }
         Ok(if recodings.is_empty() { Record::Rewrite { into, copies } } else { Record::Moved(new.moves) })
     }
