@@ -277,10 +277,18 @@ impl Backup<'_> {
             metadata: trust.while_unfinished(previous.map(|(_, trust)| trust)).into_metadata().into(),
             items: scanned.items.clone(),
             reused_bytes: reused.bytes,
+            hashes: reused.hashes.clone(),
             readings: Default::default(),
         });
         let ((sender, pieces), top, options) = (pieces::channel(), self.top.clone(), self.options.clone());
-        let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: reused.bytes };
+        let source = Source {
+            top,
+            options,
+            sender,
+            totals: Totals::default(),
+            sent_bytes: reused.bytes,
+            hashes: reused.hashes.clone(),
+        };
         let options = PutOptions {
             kind: gridvault_api::Kind::Directory,
             metadata: trust.into_metadata().into(),

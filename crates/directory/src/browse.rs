@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::{
     Catalog, Entry, Error, Problem, Result,
     catalog::{Decoder, decode_missing, steps},
+    hashes::Lists,
     index::{Bound, Index},
     is_directory,
     layout::Layout,
@@ -125,14 +126,19 @@ impl Browser {
         self.load_all(self.pages_of(path).collect()).map_ok(entries).try_flatten().boxed()
     }
 
-    /// The ranges of the contents that belong to no file, in order.
+    /// The ranges of the contents that belong to no file, or may have the hashes of former ones, in order.
     pub async fn dead_ranges(&self) -> Result<Vec<Range<u64>>> {
         let (mut live, mut entries) = (Live::default(), self.walk("".as_ref()));
         while let Some((_, entry)) = entries.try_next().await? {
             entry.file().into_iter().for_each(|file| live.add(file.range()));
         }
+        self.lists().without_stale().iter().for_each(|list| live.add(list.clone()));
         let omissions = self.layout.omissions(self.index_start).await?;
         Ok(live.gaps(omissions.map_or(self.index_start, |range| range.start)).collect())
+    }
+
+    pub(crate) fn lists(&self) -> &Lists {
+        &self.index.lists
     }
 
     /// All that the backup could not read.

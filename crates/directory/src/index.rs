@@ -11,6 +11,7 @@ use crate::{
     Error, Result,
     catalog::{MAX_DEPTH, Order, Shared, is_a_name, is_bulky, shareable},
     entry::LinkIdentity,
+    hashes::Lists,
     names::os_name,
     spooled::Spooled,
 };
@@ -24,6 +25,9 @@ pub(crate) struct Index {
     pub bounds: Vec<Bound>,
     /// The holes and attributes that a hard link leaves out, since a link in an earlier page has them.
     pub links: BTreeMap<LinkIdentity, Shared>,
+    /// They follow the index, if the version has any.
+    #[serde(skip)]
+    pub lists: Lists,
 }
 
 /// A decoder's state between two entries.
@@ -70,8 +74,12 @@ impl Index {
     }
 
     /// Accepts only pages that cover the catalog, in the order of their paths.
-    pub fn decode(bytes: &[u8], entries_bytes: u64, places_bytes: u64) -> Result<Self> {
-        let index: Self = postcard::from_bytes(bytes).or(Err(Error::Malformed("its index cannot be decoded")))?;
+    pub fn decode(bytes: &[u8], entries_bytes: u64, places_bytes: u64, contents_bytes: u64) -> Result<Self> {
+        let undecodable = |_| Error::Malformed("its index cannot be decoded");
+        let (mut index, rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(undecodable)?;
+        if !rest.is_empty() {
+            index.lists = postcard::from_bytes::<Lists>(rest).map_err(undecodable)?.check(contents_bytes)?;
+        }
         let is_a_path = |Order(names): &Order| {
             names.split_last().is_some_and(|(last, above)| {
                 above.len() <= MAX_DEPTH.into()

@@ -74,6 +74,8 @@ pub(crate) struct Seen {
     pub last_reading: Option<Stamp>,
     /// A hash of the names in a directory that the plain walker has listed.
     pub listing: Option<u64>,
+    /// The BLAKE3 hash of the data of a small file that this backup has read.
+    pub hash: Option<[u8; 32]>,
 }
 
 /// What stays the same when a file is renamed. It has a file's time of modification, since inodes are reused.

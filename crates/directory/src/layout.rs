@@ -1,6 +1,6 @@
-//! The layout of a directory backup's stream: file data, omissions, an index, entries, places, missing files, and a footer.
+//! The layout of a directory backup's stream: file data, hashes, omissions, an index, entries, places, missing files, and a footer.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
 use futures::try_join;
@@ -10,6 +10,7 @@ use gridvault_client::{Client, Findings, Piece};
 use crate::{
     Encoded, Error, Result,
     browse::{ReadRange, ranges_of},
+    hashes::{Hashes, Lists},
     index::{Bound, Index, PAGE_BYTES},
     spooled::{Spool, Spooled},
 };
@@ -24,6 +25,8 @@ const LONG_ZERO: &[u8] = &[0x80, 0];
 const MAX_OMISSIONS_BYTES: u64 = 64 << 20;
 /// A catalog of so few pages is read as quickly without an index.
 const UNINDEXED_PAGES: u64 = 4;
+/// An index is at most so many times as long as its entries.
+const MAX_INDEX_TIMES: u64 = 2;
 /// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
 const TAIL_BYTES: u64 = 64 << 10;
 const FETCH_BYTES: usize = 8 << 20;
@@ -99,9 +102,17 @@ impl Spooled {
         page_bytes: u64,
         has_files: bool,
     ) -> impl Iterator<Item = io::Result<Piece>> {
-        let Self { entries, mut places, mut contents_bytes, omissions } = self;
+        let Self { entries, mut places, mut contents_bytes, omissions, hashes } = self;
+        let is_large = entries.bytes > UNINDEXED_PAGES * page_bytes;
+        let (lists, new_list) = hashes.finish(&mut contents_bytes, is_large);
         let findings = Findings { has_no_files: !has_files, ..Findings::default() };
-        let index = index.filter(|_| entries.bytes > UNINDEXED_PAGES * page_bytes);
+        let index = index.and_then(|mut index| {
+            let added_bytes = 1 + u64::from(omissions.is_some());
+            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += added_bytes);
+            let with_lists = lists.map(|lists| with_length(&(&index, lists)));
+            let with_lists = with_lists.filter(|it| it.len() as u64 <= MAX_INDEX_TIMES * entries.bytes);
+            with_lists.or_else(|| is_large.then(|| with_length(&index)))
+        });
         let zeros = [index.is_some(), omissions.is_some()].map(|is_there| if is_there { LONG_ZERO } else { &[0] });
         let (zeros, mut skipped_bytes) = (zeros.concat(), zeros.len());
         let added_bytes = (zeros.len() - skipped_bytes) as u64;
@@ -111,15 +122,12 @@ impl Spooled {
             Piece::Data(bytes)
         };
         start.extend(omissions.map(|omissions| add(with_length(&omissions))));
-        if let Some(mut index) = index {
-            index.bounds[1..].iter_mut().for_each(|bound| bound.entries += added_bytes);
-            start.extend([add(with_length(&index)), Piece::Cut]);
-        }
+        start.extend(index.into_iter().flat_map(|index| [add(index), Piece::Cut]));
         start.push(Piece::Data(zeros.into()));
         let entries_bytes = entries.bytes + added_bytes;
         places.push([contents_bytes, contents_bytes + entries_bytes].map(u64::to_le_bytes).concat());
         let data = move |chunk: io::Result<Bytes>| Ok(Piece::Data(chunk?.slice(std::mem::take(&mut skipped_bytes)..)));
-        let entries = start.into_iter().map(Ok).chain(entries.chunks.into_reader().map(data));
+        let entries = new_list.chain(start.into_iter().map(Ok)).chain(entries.chunks.into_reader().map(data));
         entries.chain([Ok(Piece::Cut)]).chain(places.chunks.into_reader().map(|chunk| chunk.map(Piece::Data)))
     }
 
@@ -133,7 +141,9 @@ impl Spooled {
             Ok::<_, Error>(spool)
         };
         let (entries, places) = try_join!(fetch(layout.entries.clone()), fetch(layout.places.clone()))?;
-        Ok(Self { entries, places, contents_bytes: layout.entries.start, omissions: None })
+        let mut hashes = Hashes::default();
+        hashes.lists = layout.lists().await?;
+        Ok(Self { entries, places, contents_bytes: layout.entries.start, omissions: None, hashes })
     }
 }
 
@@ -152,6 +162,8 @@ pub(crate) struct Layout {
     pub places: Range<u64>,
     /// The last bytes before the footer.
     tail: Vec<u8>,
+    /// See [`Self::marks`]. They are noted in passing, since they cost a leaf.
+    marks: OnceLock<[bool; 2]>,
 }
 
 impl Layout {
@@ -163,7 +175,13 @@ impl Layout {
         if !(entries_start..=end).contains(&places_start) || end - entries_start > MAX_CATALOG_BYTES {
             return Err(Error::Malformed("its footer is impossible"));
         }
-        Ok(Self { read, entries: entries_start..places_start, places: places_start..end, tail: tail.into() })
+        Ok(Self {
+            read,
+            entries: entries_start..places_start,
+            places: places_start..end,
+            tail: tail.into(),
+            marks: OnceLock::new(),
+        })
     }
 
     /// A range that ends before the footer.
@@ -171,6 +189,11 @@ impl Layout {
         let tail_start = self.places.end - self.tail.len() as u64;
         let mut bytes = (self.read)(start.min(tail_start)..end.min(tail_start)).await?;
         bytes.extend(&self.tail[start.saturating_sub(tail_start) as usize..end.saturating_sub(tail_start) as usize]);
+        if start == self.entries.start && end >= self.marks_end() {
+            let is_indexed = bytes.starts_with(LONG_ZERO);
+            let rest = bytes.get(1 + usize::from(is_indexed)..).unwrap_or_default();
+            self.marks.get_or_init(|| [is_indexed, rest.starts_with(LONG_ZERO)]);
+        }
         Ok(bytes)
     }
 
@@ -182,8 +205,19 @@ impl Layout {
             let bounds = vec![Bound::default(), Bound { entries, places, ..Bound::default() }];
             return Ok((Index { bounds, ..Index::default() }, start));
         }
-        let range = self.part_before(start, 2 * entries).await?.ok_or(Error::Malformed("its index is impossible"))?;
-        Ok((Index::decode(&self.get(range.clone()).await?, entries, places)?, range.start))
+        let range = self
+            .part_before(start, MAX_INDEX_TIMES * entries)
+            .await?
+            .ok_or(Error::Malformed("its index is impossible"))?;
+        Ok((Index::decode(&self.get(range.clone()).await?, entries, places, range.start)?, range.start))
+    }
+
+    /// None, if the index is lost. The entries can be used without it.
+    pub async fn lists(&self) -> Result<Lists> {
+        match self.index().await {
+            Err(Error::Malformed(_) | Error::Grid(gridvault_client::Error::Broken(_))) => Ok(Lists::default()),
+            index => Ok(index?.0.lists),
+        }
     }
 
     /// The range of the omissions, if they are recorded.
@@ -197,10 +231,14 @@ impl Layout {
 
     /// Whether there is an index, and whether there are omissions.
     async fn marks(&self) -> Result<[bool; 2]> {
-        let Range { start, end } = self.entries;
-        let first = self.get(start..end.min(start + 2 * LONG_ZERO.len() as u64)).await?;
-        let is_indexed = first.starts_with(LONG_ZERO);
-        Ok([is_indexed, first.get(1 + usize::from(is_indexed)..).is_some_and(|rest| rest.starts_with(LONG_ZERO))])
+        if self.marks.get().is_none() {
+            self.get(self.entries.start..self.marks_end()).await?;
+        }
+        Ok(self.marks.get().copied().unwrap_or_default())
+    }
+
+    fn marks_end(&self) -> u64 {
+        self.entries.end.min(self.entries.start + 2 * LONG_ZERO.len() as u64)
     }
 
     /// The range of the part that ends [`with_length`] at `end`. `None` if that length is impossible.

@@ -19,6 +19,7 @@ mod cursor;
 mod entry;
 mod exclusions;
 mod foreign;
+mod hashes;
 mod index;
 mod inventory;
 mod items;

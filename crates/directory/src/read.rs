@@ -151,6 +151,8 @@ struct Output {
     cuts: Vec<usize>,
     /// Hashes the data of the current reading of a file.
     hasher: Xxh3Default,
+    /// Likewise, as long as the file is small.
+    strong_hasher: blake3::Hasher,
     problems: Vec<Problem>,
 }
 
@@ -209,6 +211,9 @@ impl Reader<'_> {
                 Ok(bytes) => {
                     step();
                     self.output.hasher.update(&room[..bytes]);
+                    if self.output.strong_hasher.count() + (bytes as u64) < SMALL_FILE_BYTES {
+                        self.output.strong_hasher.update(&room[..bytes]);
+                    }
                     self.output.filled += bytes;
                     self.output.bytes += bytes as u64;
                     start += bytes as u64;

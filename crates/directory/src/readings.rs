@@ -66,7 +66,7 @@ impl Readings {
 
     /// Calls `visit` for each of the `items` that the round began with, as it is after these readings. Returns the links
     /// that have failed.
-    pub fn apply(&self, items: Items, mut visit: impl FnMut(Item)) -> io::Result<Vec<Problem>> {
+    pub fn apply(&self, items: Items, mut visit: impl FnMut(&Path, Item)) -> io::Result<Vec<Problem>> {
         let (mut walk, mut indexes, mut firsts) = (items.into_walk(), 0.., self.firsts());
         let (mut linked, mut files, mut problems) = (self.linked()?, self.files.read(), Vec::new());
         let mut next = files.try_next()?;
@@ -91,7 +91,7 @@ impl Readings {
                     share(&first, &mut item);
                 }
             }
-            visit(item);
+            visit(walk.path(), item);
         }
         Ok(problems)
     }

@@ -75,6 +75,7 @@ pub async fn restore(
         None => None,
     };
     let Choice { mut catalog, chosen: ranges, missing } = browser.choose(paths).await?;
+    let lists = browser.lists().clone();
     drop(browser);
     let (client, root, target) = (client.clone(), root.clone(), target.to_owned());
     // The thread runs on if this future is dropped, but only until the process ends.
@@ -93,6 +94,7 @@ pub async fn restore(
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&target)?;
         let mut destination = Target {
             catalog,
+            lists,
             top: open_top(&target)?,
             kept_mode,
             partly_read: missing.iter().map(|lost| steps(&lost.path).collect()).collect(),

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     BackupOptions, Entry, File, Result,
+    hashes::Hashes,
     inventory::{Inventory, State},
     items::{Item, Items},
     live::Live,
@@ -40,6 +41,7 @@ pub(crate) struct Reused {
     /// Each part of the previous version, and the ranges of it that are taken over.
     parts: Vec<(Part, Vec<Range<u64>>)>,
     pub bytes: u64,
+    pub hashes: Hashes,
 }
 
 impl Reused {
@@ -79,7 +81,12 @@ pub(crate) fn reuse(
     options: &BackupOptions,
 ) -> Result<Reused> {
     let subtrees = |live: &[Range<u64>]| Handle::current().block_on(client.subtrees_for_ranges(&previous.root, live));
-    let mut live = keep_unchanged(client, previous, scanned, top, options)?.into_ranges();
+    let lists = &previous.catalog.hashes.lists;
+    let with_lists = |mut files: Live| {
+        lists.ranges.iter().for_each(|list| files.add(list.clone()));
+        files.into_ranges()
+    };
+    let mut live = with_lists(keep_unchanged(client, previous, scanned, top, options)?);
     let mut parts = subtrees(&live)?;
 
     let live_bytes: u64 = live.iter().map(length).sum();
@@ -99,7 +106,16 @@ pub(crate) fn reuse(
             }
             reused_file(item).into_iter().for_each(|file| left.add(file.range()));
         })?;
-        live = left.into_ranges();
+        live = with_lists(left);
+        parts = subtrees(&live)?;
+    }
+    let mut hashes = Hashes::after(lists, &client.open(&previous.root), &scanned.items, options.put.replace)?;
+    if hashes.lists.ranges != lists.ranges {
+        let mut files = Live::default();
+        scanned
+            .items
+            .for_each(|_, mut item| reused_file(&mut item).into_iter().for_each(|it| files.add(it.range())))?;
+        live = files.into_ranges();
         parts = subtrees(&live)?;
     }
 
@@ -112,14 +128,18 @@ pub(crate) fn reuse(
         bytes += length(range);
         shifts.push((range.end, range.end - bytes));
     }
+    let shift = |place: u64| shifts[shifts.partition_point(|&(end, _)| end <= place)].1;
+    for list in &mut hashes.lists.ranges {
+        *list = list.start - shift(list.start)..list.end - shift(list.start);
+    }
     if shifts.last().is_some_and(|&(_, dropped)| dropped > 0) {
         scanned.items.edit(|_, item| {
             if let Some(file) = reused_file(item) {
-                file.place -= shifts[shifts.partition_point(|&(end, _)| end <= file.place)].1;
+                file.place -= shift(file.place);
             }
         })?;
     }
-    Ok(Reused { parts, bytes })
+    Ok(Reused { parts, bytes, hashes })
 }
 
 /// The item's file, if it has data that is taken over.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Result,
+    hashes::Hashes,
     inventory::State,
     items::{Item, Items},
     pieces::{self, Sender},
@@ -22,6 +23,7 @@ pub(crate) struct SoFar {
     /// The tree before any file was read. Its unchanged files lie in the first `reused_bytes` of the stream.
     pub items: Items,
     pub reused_bytes: u64,
+    pub hashes: Hashes,
     /// The first round, which reads all but a few stragglers.
     pub readings: Mutex<Readings>,
 }
@@ -31,21 +33,29 @@ impl Trailer for SoFar {
         let (sender, pieces) = pieces::channel();
         // Otherwise the trailer fails. It would lack unchanged files, which the next backup would then have to read.
         if stored_bytes >= self.reused_bytes {
-            let (items, readings) = (self.items.clone(), self.readings.lock().clone());
-            tokio::task::spawn_blocking(move || send(items, &readings, stored_bytes, offset, sender));
+            let (items, readings, catalog) =
+                (self.items.clone(), self.readings.lock().clone(), Spooler::new(self.hashes.clone()));
+            tokio::task::spawn_blocking(move || send(items, &readings, catalog, stored_bytes, offset, sender));
         }
         (self.metadata.clone(), pieces)
     }
 }
 
-fn send(items: Items, readings: &Readings, stored_bytes: u64, offset: u64, sender: Sender) -> Result<()> {
-    let mut catalog = Spooler::default();
-    readings.apply(items, |Item { mut entry, seen }| {
+fn send(
+    items: Items,
+    readings: &Readings,
+    mut catalog: Spooler,
+    stored_bytes: u64,
+    offset: u64,
+    sender: Sender,
+) -> Result<()> {
+    readings.apply(items, |path, Item { mut entry, seen }| {
         let is_stored = seen.state == State::Kept
             && entry.file().is_some_and(|file| file.range().end <= stored_bytes || file.data_bytes() == 0);
         if is_stored || entry.is_directory() {
             entry.modified.make_possible();
             catalog.push(&entry);
+            catalog.hashes.push(path, &entry, seen.hash.as_ref());
         }
     })?;
     sender.end_with(catalog.finish(offset, []))

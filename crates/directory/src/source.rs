@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::{
     BackupOptions, Entry, Error, Problem, Result, Severity,
+    hashes::Hashes,
     inventory::{Inventory, State},
     items::Item,
     live::Live,
@@ -34,6 +35,7 @@ pub(crate) struct Source<Top> {
     pub totals: Totals,
     /// How much of the stream has been sent.
     pub sent_bytes: u64,
+    pub hashes: Hashes,
 }
 
 #[derive(Default)]
@@ -78,7 +80,7 @@ impl<Top> Source<Top> {
         })?;
         totals.read_bytes += end - std::mem::replace(sent_bytes, end);
         let readings = readings.lock().clone();
-        problems.extend(readings.apply(std::mem::take(items), |item| items.push(&item))?);
+        problems.extend(readings.apply(std::mem::take(items), |_, item| items.push(&item))?);
         Ok(())
     }
 
@@ -87,9 +89,10 @@ impl<Top> Source<Top> {
         let mount_points: &HashSet<PathBuf> = &mount_points::check(&mut inventory, expected, &self.options)?;
         let Inventory { items, mut problems, .. } = inventory;
         let why_unchecked = expected.unknown.as_deref();
-        let (mut catalog, mut kept, mut has_files) = (Spooler::default(), 0, false);
+        let (mut catalog, mut kept, mut has_files) = (Spooler::new(self.hashes.clone()), 0, false);
         // An entry that has gone or failed is kept only if the next lies in it.
         let (mut doubtful, mut live) = (None::<Entry>, Live::default());
+        self.hashes.lists.without_stale().iter().for_each(|list| live.add(list.clone()));
         items.for_each(|path, Item { mut entry, seen }| {
             if entry.is_torn {
                 let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Doubt };
@@ -108,6 +111,9 @@ impl<Top> Source<Top> {
                 catalog.push(entry);
                 entry.file().into_iter().for_each(|file| live.add(file.range()));
                 (kept, has_files) = (kept + 1, has_files || !entry.is_directory());
+            }
+            if is_kept {
+                catalog.hashes.push(path, &entry, seen.hash.as_ref());
             }
             doubtful = (!is_kept).then_some(entry);
         })?;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::{
     Encoded, Entry, Error, Problem, Result,
     catalog::{Decoder, Encoder, UNDECODABLE, decode_missing},
+    hashes::Hashes,
     omissions::Omissions,
     tape::Tape,
 };
@@ -23,9 +24,10 @@ pub(crate) struct Spooled {
     pub contents_bytes: u64,
     /// Only for writing.
     pub omissions: Option<Omissions>,
+    pub hashes: Hashes,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Spool {
     pub chunks: Tape<Bytes>,
     pub bytes: u64,
@@ -44,9 +46,14 @@ impl Spool {
 pub(crate) struct Spooler {
     encoder: Encoder,
     spooled: Spooled,
+    pub hashes: Hashes,
 }
 
 impl Spooler {
+    pub fn new(hashes: Hashes) -> Self {
+        Self { hashes, ..Self::default() }
+    }
+
     pub fn push(&mut self, entry: &Entry) {
         self.encoder.push(entry);
         if self.encoder.encoded.entries.len() >= CHUNK_BYTES {
@@ -57,7 +64,7 @@ impl Spooler {
     pub fn finish<'a>(mut self, contents_bytes: u64, missing: impl IntoIterator<Item = &'a Problem>) -> Spooled {
         missing.into_iter().for_each(|problem| self.encoder.encoded.add_missing(problem));
         self.spooled.append(Encoded { contents_bytes, ..self.encoder.encoded });
-        self.spooled
+        Spooled { hashes: self.hashes, ..self.spooled }
     }
 }
 

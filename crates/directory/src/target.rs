@@ -19,6 +19,7 @@ use rustix::{
 use crate::{
     Catalog, Entry, Problem, Progress,
     cursor::{Cursor, open},
+    hashes::Lists,
     metadata::{Handle, has_proc, in_proc},
     restore::draft::Draft,
 };
@@ -28,6 +29,7 @@ pub(crate) const DOWNLOAD_FAILED: io::ErrorKind = io::ErrorKind::ConnectionAbort
 
 pub(crate) struct Target {
     pub catalog: Catalog,
+    pub lists: Lists,
     pub top: OwnedFd,
     /// The mode of the top directory, if that existed before the restore.
     pub kept_mode: Option<Mode>,

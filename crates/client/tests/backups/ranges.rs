@@ -57,6 +57,9 @@ async fn random_ranges_give_their_bytes_and_leaves_that_know_their_content() {
                 }
                 assert_eq!(covered, got.len() as u64);
             }
+            let rounds = Vec::from_iter((0..5).map(|seed| random_ranges(seed, root.bytes * (seed as u64 % 3) / 2)));
+            let got = client.open(&root).get_rounds(rounds.clone()).read_to_end().await.unwrap();
+            assert!(got == Vec::from_iter(rounds.iter().flatten().map(of)).concat());
             let unsorted = client.open(&root).get_ranges(vec![50..60, 0..10]).read_to_end().await;
             assert!(matches!(unsorted, Err(Error::Refused(_))));
         }

@@ -87,7 +87,7 @@ fn back_up(top: &Path, options: BackupOptions) -> (Bytes, Vec<Problem>) {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let stream = std::thread::spawn(move || runtime.block_on(pieces.try_fold(Vec::new(), collect)));
     let inventory = scan(&top, &options).unwrap();
-    let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0 };
+    let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0, hashes: Default::default() };
     let problems = source.run(inventory, &Mutex::default(), &Default::default()).unwrap().problems;
     (stream.join().unwrap().unwrap().into(), problems)
 }

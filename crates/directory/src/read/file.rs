@@ -22,6 +22,7 @@ use super::{BATCH_BYTES, Reader, Round, SMALL_FILE_BYTES, Unread, second_reading
 use crate::{
     Entry, File, Kind,
     cursor::{Cursor, open, refresh},
+    hashes::stamp_if_hashed,
     inventory::{Seen, mount_of},
     items::Item,
     links::{self, Links},
@@ -159,6 +160,7 @@ impl Reader<'_> {
         }
         let stamp = stamp.filter(|_| is_steady && is_sound && failure.is_none()).map(|(stamp, _)| stamp);
         fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp.or(content.filter(|_| is_sound)));
+        seen.hash = stamp_if_hashed(&fresh).map(|_| self.output.strong_hasher.finalize().into());
         let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
         self.output.problems.extend(failure);
         *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
@@ -204,6 +206,7 @@ impl Reader<'_> {
     ) -> io::Result<Stat> {
         let (mut file, mut stat) = (File { place: self.output.bytes, ..File::default() }, *stat);
         self.output.hasher.reset();
+        self.output.strong_hasher.reset();
         let mut last_growth = u64::MAX;
         for extension in 0..=MAX_EXTENSIONS {
             let size = stat.st_size as u64;

@@ -2,10 +2,11 @@
 //!
 //! The version's pointer blocks name each leaf by a hash. What the existing files hold at a leaf's place is hashed, and
 //! if that gives the name, the leaf need not be fetched. Sizes and times prove nothing, and nor does the page cache, which may have what
-//! never reached the drive. Small files share leaves, so one
-//! that differs has its neighbours fetched too.
+//! never reached the drive. Small files share leaves, so one that differs costs a leaf. Where a leaf has dead bytes, its files
+//! are judged by their own [hashes](crate::hashes).
 
 use std::{
+    collections::HashMap,
     fs,
     ops::Range,
     os::fd::{BorrowedFd, OwnedFd},
@@ -31,6 +32,7 @@ use super::{
 use crate::{
     Extents, File, Result, Stamp,
     cursor::Cursor,
+    hashes::{key_of, record_of, stamp_if_hashed},
     live::Live,
     metadata::{Handle, describe_stamp},
     read::open_to_read,
@@ -152,7 +154,7 @@ impl<'a> Planner<'a> {
             };
             self.threads.install(|| cached.par_iter_mut().for_each_init(cursor, forget));
         }
-        match self.compare(&mut files) {
+        match self.compare(&mut files).and_then(|unjudged_bytes| self.compare_small(&mut files, unjudged_bytes)) {
             // What is there may make up for a loss. The download tells whether it does.
             Ok(()) | Err(gridvault_client::Error::Broken(_)) => {}
             Err(error) => return Err(error.into()),
@@ -189,12 +191,14 @@ impl<'a> Planner<'a> {
             .map(|source| !wanted.has(source) || self.watch(wanted.index, || uncache(source)) == Some(true))
     }
 
-    fn compare(&self, files: &mut [Wanted]) -> gridvault_client::Result<()> {
-        let mut ranges = Live::default();
+    /// Returns the size of the leaves that have bytes of none of `files`, and so cannot be judged.
+    fn compare(&self, files: &mut [Wanted]) -> gridvault_client::Result<u64> {
+        let (mut ranges, mut all, mut unjudged_bytes) = (Live::default(), Live::default(), 0);
+        files.iter().for_each(|it| all.add(it.file.range()));
         files.iter().filter(|it| it.there.is_some()).for_each(|it| ranges.add(it.file.range()));
         let (ranges, mut leaves) = (ranges.into_ranges(), Vec::new());
         if ranges.is_empty() {
-            return Ok(());
+            return Ok(0);
         }
         let mut walk = self.reader.leaves(ranges);
         loop {
@@ -204,8 +208,10 @@ impl<'a> Planner<'a> {
                 leaves.extend(more);
             }
             if leaves.is_empty() {
-                return Ok(());
+                return Ok(unjudged_bytes);
             }
+            let unjudged = leaves.iter().filter(|leaf| !all.covers(&leaf.part.range()));
+            unjudged_bytes += unjudged.map(|leaf| leaf.part.child.subtree.bytes).sum::<u64>();
             let jobs = Vec::from_iter(leaves.chunk_by(|a, b| a.part.offset / JOB_BYTES == b.part.offset / JOB_BYTES));
             let state = || (Cursor::new(&self.target.top), Vec::new());
             let judged =
@@ -215,6 +221,37 @@ impl<'a> Planner<'a> {
             }
             leaves.clear();
         }
+    }
+
+    /// Judges small files by their own hashes, if those are less to fetch than the leaves, which compress.
+    fn compare_small(&self, files: &mut [Wanted], unjudged_bytes: u64) -> gridvault_client::Result<()> {
+        let Target { lists, catalog, top, .. } = self.target;
+        if lists.ranges.is_empty() || lists.bytes() > unjudged_bytes / 2 {
+            return Ok(());
+        }
+        let is_in_doubt = |it: &&mut Wanted| it.has_the_size() && it.missing_bytes() > 0;
+        let doubted = files
+            .iter_mut()
+            .filter(is_in_doubt)
+            .filter_map(|it| Some((stamp_if_hashed(&catalog.entries()[it.index])?, it)));
+        let mut doubted = Vec::from_iter(doubted);
+        let mut last: HashMap<_, _> = doubted.iter().map(|(_, it)| (key_of(&catalog.path(it.index)), None)).collect();
+        lists.for_each(self.reader, |key, record| last.get_mut(&key).into_iter().for_each(|it| *it = Some(*record)))?;
+        let judge = |cursor: &mut Cursor, stamp: Stamp, wanted: &mut Wanted| {
+            let (path, mut data) = (catalog.path(wanted.index), vec![0; wanted.file.data_bytes() as usize]);
+            let record = last[&key_of(&path)]?;
+            let old = self.open(self.target.locate(cursor, wanted.index).ok()?.0, wanted, Source::Old)?;
+            let is_read = wanted.read(&old, wanted.file.place, &mut data) == data.len();
+            (is_read && record == record_of(&path, stamp, blake3::hash(&data).as_bytes())).then_some(())?;
+            let fingerprint = self.fingerprinter.of(&data);
+            wanted.there.as_mut()?.held = vec![Held { range: wanted.file.range(), source: Source::Old, fingerprint }];
+            Some(())
+        };
+        let judge = |cursor: &mut Cursor, (stamp, it): &mut (Stamp, &mut Wanted)| {
+            self.watch(it.index, || judge(cursor, *stamp, it));
+        };
+        self.threads.install(|| doubted.par_iter_mut().for_each_init(|| Cursor::new(top), judge));
+        Ok(())
     }
 
     /// Returns what is held of `leaves`, in order, each with its number among `files`.

@@ -75,6 +75,29 @@ fn a_tree_of_which_a_hundredth_differs_is_mended_for_three_hundredths() {
     }
 }
 
+/// `--replace` gathers the hashes into a new list.
+#[test]
+fn small_files_beside_dead_bytes_are_known_to_be_right_and_their_former_contents_are_not() {
+    let (grid, meter) = grid_with_a_meter(600 * 60_000);
+    let dice = &mut StdRng::seed_from_u64(4);
+    (0..600).for_each(|number| write_noise(&grid, &format!("in/{number}"), 60_000, dice));
+    for (key, secret) in [("plain", ""), ("sealed", "--secret key")] {
+        grid.shell(&format!("gridvault backup {key} in {secret} && rm -rf live && cp -a in live")).succeeds();
+        for night in 1..=4 {
+            let edited = rand::seq::index::sample(dice, 600, 40);
+            edited.iter().for_each(|number| write_noise(&grid, &format!("in/{number}"), 60_000, dice));
+            let replace = if night == 3 { "--replace" } else { "" };
+            let script =
+                format!("gridvault backup {key} in {secret} {replace} && gridvault restore {key} live {secret}");
+            grid.shell(&format!("{script} && diff -r in live")).succeeds();
+            if night % 2 == 0 {
+                let percent = meter(&grid, &format!("restore {key} live {secret}"));
+                assert!(percent < 3.0, "{key}, night {night}: {percent}");
+            }
+        }
+    }
+}
+
 /// The limit on a file's size ends the program as a kill would, at a known place.
 #[test]
 fn what_is_killed_at_nine_tenths_goes_on_for_under_fifteen_hundredths() {
