@@ -51,7 +51,7 @@ pub use disk::{Bitmaps, Disk, Extents, FullRead, ReadTwice, Unchecked};
 pub use error::{Error, Result};
 pub use fingerprint::{Fingerprint, Fingerprinter};
 use gateways::Gateways;
-pub use get::{Download, Leaf, Leaves, Shown, Substitute, TreeReader, Wholeness};
+pub use get::{Download, Leaf, Leaves, ROUND_BYTES, Shown, Substitute, TreeReader, Wholeness};
 pub use heal::mend::Mended;
 use pacing::Pacing;
 pub use progress::Progress;

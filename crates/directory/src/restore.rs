@@ -253,7 +253,14 @@ impl Target {
         let mut later_names = LaterNames::new();
         links.iter().for_each(|&(index, first)| later_names.entry(first).or_default().push(index));
         let (reader, fingerprinter) = (&client.open(root), Fingerprinter::new(&rand::random::<[u8; 32]>()));
-        let planner = Planner { target: self, reader, threads: &threads, later_names: &later_names, fingerprinter };
+        let planner = Planner {
+            target: self,
+            reader,
+            has_deltas: root.facts.has_deltas,
+            threads: &threads,
+            later_names: &later_names,
+            fingerprinter,
+        };
         unwatched(|| write_files(&planner, files))?;
         if !links.is_empty() {
             // A link may replace a file, so its data must be durable first.

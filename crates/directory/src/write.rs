@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use gridvault_client::TreeReader;
+use gridvault_client::{ROUND_BYTES, TreeReader};
 use gridvault_os::stalls::{step, unwatched, watched};
 use parking_lot::Mutex;
 use tokio::runtime::Handle as Runtime;
@@ -51,7 +51,10 @@ pub(crate) fn write_files(planner: &Planner, indexes: Vec<usize>) -> Result<()> 
     let files =
         indexes.into_iter().filter_map(|index| Some(Wanted { index, file: entries[index].file()?, there: None }));
     let (runtime, runs) = (&Runtime::current(), without_overlaps(files.collect()));
-    let runs = runs.into_iter().map(|run| planner.plan(run)).collect::<Result<Vec<_>>>()?;
+    let mut runs = runs.into_iter().map(|run| planner.plan(run)).collect::<Result<Vec<_>>>()?;
+    if planner.has_deltas {
+        runs.iter_mut().for_each(gather_neighbours);
+    }
     let (sender, batches) = sync_channel::<Batch>(thread_count());
     let batches = &Mutex::new(batches);
     thread::scope(|scope| {
@@ -93,10 +96,36 @@ fn without_overlaps(mut files: Vec<Wanted>) -> Vec<Vec<Wanted>> {
     runs
 }
 
+/// Each night's small files lie apart in the stream, and their deltas have bases all over the tree: where the files of the same
+/// folders lay before. So the small files go in rounds of neighbouring paths, after the others, and each base is needed in
+/// about one round.
+fn gather_neighbours(run: &mut Vec<Wanted>) {
+    let is_small = |it: &Wanted| it.file.data_bytes() < SMALL_FILE_BYTES;
+    if run.iter().filter(|it| is_small(it)).is_sorted_by_key(|it| it.index) {
+        return;
+    }
+    let mut small = Vec::from_iter(run.extract_if(.., |it| is_small(it)));
+    small.sort_unstable_by_key(|it| it.index);
+    let mut bytes = 0;
+    for round in small.chunk_by_mut(|last, _| {
+        bytes += last.missing_bytes();
+        let has_room = bytes + SMALL_FILE_BYTES <= ROUND_BYTES;
+        bytes *= u64::from(has_room);
+        has_room
+    }) {
+        round.sort_unstable_by_key(|it| it.file.place);
+    }
+    run.append(&mut small);
+}
+
 fn deal<'a>(reader: &TreeReader, mut run: &'a [Wanted], writers: &SyncSender<Batch<'a>>) -> Result<()> {
-    let (runtime, mut ranges) = (Runtime::current(), Live::default());
-    run.iter().flat_map(Wanted::missing).for_each(|range| ranges.add(range));
-    let (mut download, mut rest) = (reader.get_ranges(ranges.into_ranges()), Bytes::new());
+    let missing = |round: &[Wanted]| {
+        let mut ranges = Live::default();
+        round.iter().flat_map(Wanted::missing).for_each(|range| ranges.add(range));
+        ranges.into_ranges()
+    };
+    let rounds = run.chunk_by(|last, next| last.file.place <= next.file.place).map(missing).collect();
+    let (runtime, mut download, mut rest) = (Runtime::current(), reader.get_rounds(rounds), Bytes::new());
     while !run.is_empty() {
         let (files, mut total) = (run.iter().take(MAX_FILES_IN_BATCH), 0);
         let fitting = files.take_while(|it| {

@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use self::{
     cache::BlockCache,
     leaves::Names,
-    restore::{JOBS, PendingResult, Restore, cut_short},
+    restore::{JOBS, PendingResult, Restore, bytes_in, cut_short},
     substitutes::Substitutes,
     visited::Visited,
     walk::TreeWalk,
@@ -38,6 +38,7 @@ use self::{
 pub use self::{
     leaves::{Leaf, Leaves},
     remains::Shown,
+    restore::ROUND_BYTES,
     verify::{Substitute, Wholeness},
 };
 use crate::{Client, Error, Result, session::Session, tree::Part};
@@ -106,7 +107,13 @@ impl TreeReader {
     /// Like [`Self::get`], for the bytes of many ranges, one after the other. They must be sorted, and not overlap. They share
     /// one walk of the tree, and a leaf that several lie in is fetched once.
     pub fn get_ranges(&self, ranges: Vec<Range<u64>>) -> Download {
-        self.download(ranges, None)
+        self.get_rounds(vec![ranges])
+    }
+
+    /// Like [`Self::get_ranges`] for each of the `rounds`, with no pause between them. A round of at most [`ROUND_BYTES`] fetches
+    /// and opens each base once, so ranges whose deltas have the same bases belong into one.
+    pub fn get_rounds(&self, rounds: Vec<Vec<Range<u64>>>) -> Download {
+        self.download(rounds, None)
     }
 
     /// A reader of a tree that this client has just stored, and that has no seal yet.
@@ -146,11 +153,12 @@ impl TreeReader {
     }
 
     /// Given `visited`, leaves out the subtrees that it has come to before.
-    fn download(&self, ranges: Vec<Range<u64>>, visited: Option<Arc<Visited>>) -> Download {
-        let (Self { client, salt, cache, substitutes, .. }, walk) = (self.clone(), self.walk());
+    fn download(&self, rounds: Vec<Vec<Range<u64>>>, visited: Option<Arc<Visited>>) -> Download {
+        let (Self { client, salt, cache, substitutes, .. }, reader) = (self.clone(), self.clone());
+        let rounds: api::Result<Vec<_>> = rounds.into_iter().map(|ranges| self.clipped(ranges)).collect();
         let (jobs, receiver) = mpsc::channel(JOBS);
-        let (client, ranges) =
-            match client.map_err(Error::from).and_then(|it| Ok((it, self.clipped(ranges).map_err(Error::Refused)?))) {
+        let (client, mut rounds) =
+            match client.map_err(Error::from).and_then(|it| Ok((it, rounds.map_err(Error::Refused)?))) {
                 Ok(both) => both,
                 Err(error) => {
                     // Even an empty range must fail, or a forged version could pass for an empty one.
@@ -158,13 +166,14 @@ impl TreeReader {
                     return Download { jobs: receiver, awaited, ready: Vec::new().into_iter(), left_bytes: u64::MAX };
                 }
             };
-        let (left_bytes, session) = (ranges.iter().map(|it| it.end - it.start).sum(), Session::new(&client).into());
-        let restore = Restore { session, salt, cache, substitutes, ranges: ranges.into(), visited };
+        rounds.retain(|ranges| !ranges.is_empty());
+        let (left_bytes, session) = (rounds.iter().map(|ranges| bytes_in(ranges)).sum(), Session::new(&client).into());
+        let restore = Restore { session, salt, cache, substitutes, rounds: rounds.into(), visited };
         client.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = jobs.closed() => {}
-                restored = restore.run(walk, &jobs) => if let Err(error) = restored {
+                restored = restore.run(|| reader.walk(), &jobs) => if let Err(error) = restored {
                     drop(jobs.send(async { Err(error) }.boxed()).await);
                 }
             }

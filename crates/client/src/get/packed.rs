@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::{Error, Result, tree::not_as_described};
 
 /// The most content that a [`Shelf`] holds. A base that does not fit is opened again for its next use.
-const MAX_SHELVED_BYTES: usize = 24 << 20;
+const MAX_SHELVED_BYTES: usize = 40 << 20;
 
 /// Blocks as a gateway has sent them.
 pub(super) type Blocks = BTreeMap<Address, StoredBlock>;

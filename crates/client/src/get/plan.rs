@@ -103,8 +103,8 @@ impl Plan {
         self.leaves.push(leaf);
     }
 
-    pub fn is_full(&self, batch_bytes: u64) -> bool {
-        self.content_bytes >= batch_bytes
+    pub fn is_full(&self, content_bytes: u64, batch_bytes: u64) -> bool {
+        self.content_bytes >= content_bytes
             || self.whole_bytes >= batch_bytes.saturating_mul(MAX_GROWTH_BY_BASES)
             || self.leaves.len() >= MAX_LEAVES_IN_BATCH
     }

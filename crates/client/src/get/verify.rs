@@ -164,7 +164,7 @@ impl Client {
 
 async fn verify_stream(reader: TreeReader, root: &Root, progress: &Progress) -> Result<()> {
     let (visited, mut left_bytes) = (Arc::<Visited>::default(), root.bytes);
-    let mut jobs = reader.download(vec![reader.top.range()], Some(visited.clone())).jobs;
+    let mut jobs = reader.download(vec![vec![reader.top.range()]], Some(visited.clone())).jobs;
     let mut count = |read_bytes: u64| {
         let bytes = read_bytes + visited.take_repeated_bytes();
         progress.done.add(bytes);

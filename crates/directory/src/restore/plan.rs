@@ -124,6 +124,7 @@ impl Wanted<'_> {
 pub(crate) struct Planner<'a> {
     pub target: &'a Target,
     pub reader: &'a TreeReader,
+    pub has_deltas: bool,
     pub threads: &'a ThreadPool,
     pub later_names: &'a LaterNames,
     /// Its key is random, and never leaves this process.
