@@ -16,6 +16,7 @@ use gridvault_protocol::{
 use parking_lot::MutexGuard;
 
 use super::{
+    delta_bases::{DeltaBases, Deltas},
     log::{Log, run_reader},
     replica::Replica,
 };
@@ -68,15 +69,37 @@ impl Replica {
         Ok((log, cache.reader.clone().unwrap_or_default(), cache))
     }
 
+    pub fn children(
+        &self,
+        volume: &Volume,
+        addresses: &[Address],
+        recent: &DeltaBases,
+    ) -> io::Result<Vec<Option<Children>>> {
+        let (known, mut seen) = (recent.of(addresses), Deltas::default());
+        let unknown = Vec::from_iter(addresses.iter().zip(&known).filter(|(_, it)| it.is_none()).map(|(it, _)| *it));
+        let mut found = self.read_children(volume, &unknown, &mut seen)?.into_iter();
+        recent.offer(&unknown, seen);
+        Ok(known.into_iter().map(|known| known.or_else(|| found.next()?)).collect())
+    }
+
     /// A block's children never change, so the search ends as soon as it has found them all.
-    pub fn children(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
+    fn read_children(
+        &self,
+        volume: &Volume,
+        addresses: &[Address],
+        seen: &mut Deltas,
+    ) -> io::Result<Vec<Option<Children>>> {
+        let mut scan = |search: &mut Search, manifest: &Manifest| {
+            search.scan(manifest);
+            seen.scan(manifest);
+        };
         let mut search = Search::new(addresses.iter().map(|address| (*address, None)));
         let lacking =
             |search: &Search| Vec::from_iter(addresses.iter().copied().filter(|it| search.children(it).is_none()));
         let (log, _, cache) = self.consult(volume)?;
         let batches = cache.mentions.of_children(addresses);
         drop(cache);
-        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
+        log.scan_some(volume, self.chain, batches, |it| scan(&mut search, it))?;
         let unfound = lacking(&search);
         if unfound.is_empty() {
             return Ok(addresses.iter().map(|address| search.children(address)).collect());
@@ -84,9 +107,9 @@ impl Replica {
         // Another lookup may have added batches to the cache meanwhile.
         let (log, reader, mut cache) = self.consult(volume)?;
         let batches = cache.mentions.of_children(&unfound);
-        cache.catch_up(volume, self.chain, &log, |it| search.scan(it))?;
+        cache.catch_up(volume, self.chain, &log, |it| scan(&mut search, it))?;
         drop(cache);
-        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
+        log.scan_some(volume, self.chain, batches, |it| scan(&mut search, it))?;
         let mut older = reader.children(&run_reader(volume, self.chain), &lacking(&search))?.into_iter();
         Ok(addresses.iter().map(|address| search.children(address).or_else(|| older.next()?)).collect())
     }

@@ -14,6 +14,7 @@ mod checks;
 mod claims;
 pub mod containers;
 mod cuts;
+mod delta_bases;
 mod deputy;
 mod device_check;
 mod extent;

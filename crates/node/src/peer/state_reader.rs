@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use super::{
     PEER_TIMEOUT,
     checkpoints::Checkpoints,
+    delta_bases::DeltaBases,
     log::{Log, run_reader},
     log_scrubber::LogScrubber,
     read_queue::ReadQueue,
@@ -58,6 +59,7 @@ pub struct StateReader {
     reads: Arc<ReadQueue>,
     checkpoints: Arc<Checkpoints>,
     scrubber: Arc<LogScrubber>,
+    delta_bases: Arc<DeltaBases>,
 }
 
 impl StateReader {
@@ -70,6 +72,7 @@ impl StateReader {
         scrubber: &Arc<LogScrubber>,
     ) -> Self {
         Self {
+            delta_bases: Arc::default(),
             host: node.host.clone(),
             map: node.map.clone(),
             rpc: node.rpc.clone(),
@@ -192,7 +195,8 @@ impl StateReader {
         let replica = self.replicas.get(shard.prefix)?;
         loop {
             let (log, reading, addresses) = (replica.log(), replica.clone(), addresses.clone());
-            let found = self.reads.run(move |volume| Ok(reading.children(volume, &addresses))).await?;
+            let recent = self.delta_bases.clone();
+            let found = self.reads.run(move |volume| Ok(reading.children(volume, &addresses, &recent))).await?;
             // Try again only if a trim replaced the files during the read. Trims are rare, so the loop ends.
             if found.is_ok() || replica.log().base == log.base {
                 return self.scrubber.dropper.unless_rotten(&replica, shard, &log, found).await;
