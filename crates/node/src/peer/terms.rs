@@ -207,6 +207,7 @@ impl Terms {
         let (mut direct_write, _client) = (None, fragments.as_ref().map(|_| self.store.serve_a_client()));
         if let Some(Fragments { container, offset, bytes }) = fragments {
             self.budget.yield_to_clients();
+            self.store.note_inflow(bytes.len());
             if offset == 0 {
                 self.checks.note(&shard, container, scrub_pass(&self.map));
             }

@@ -1,6 +1,6 @@
 //! Measures how much of a disk's time its clients and its background work take (R13).
 
-use gridvault_protocol::maintenance::{Gauge, Load, Urgency};
+use gridvault_protocol::maintenance::{Gauge, Inflow, Load, Urgency};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -11,12 +11,18 @@ pub(super) struct Gauges {
     clients: Mutex<Gauge>,
     /// By urgency.
     background: [Mutex<Gauge>; Urgency::Awaited as usize + 1],
+    inflow: Mutex<Inflow>,
     started: Instant,
 }
 
 impl Gauges {
     pub fn new() -> Self {
-        Self { clients: Mutex::default(), background: Default::default(), started: Instant::now() }
+        Self {
+            clients: Mutex::default(),
+            background: Default::default(),
+            inflow: Mutex::default(),
+            started: Instant::now(),
+        }
     }
 
     fn begin<'a>(&self, gauge: &'a Mutex<Gauge>) -> UnderWay<'a> {
@@ -40,6 +46,16 @@ impl Store {
         self.gauges.begin(&self.gauges.clients)
     }
 
+    /// Notes a commit of so many bytes of backups.
+    pub fn note_inflow(&self, bytes: usize) {
+        self.gauges.inflow.lock().note_commit(bytes, self.gauges.started.elapsed());
+    }
+
+    /// See [`Inflow`].
+    pub fn takes_only_a_trickle(&self) -> bool {
+        self.gauges.inflow.lock().is_a_trickle(self.gauges.started.elapsed())
+    }
+
     /// Does a `piece` of background work [in turn](Self::in_turn), and charges its time to the budget of its urgency.
     pub async fn in_background<T>(&self, urgency: Urgency, piece: impl Future<Output = T>) -> T {
         let timed = async {
@@ -60,7 +76,7 @@ impl Store {
     }
 
     pub fn load(&self, urgency: Urgency) -> Load {
-        let Gauges { clients, background, started } = &self.gauges;
+        let Gauges { clients, background, started, .. } = &self.gauges;
         Load::of(&clients.lock(), &background[urgency as usize].lock(), started.elapsed())
     }
 }

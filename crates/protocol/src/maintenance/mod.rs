@@ -19,7 +19,7 @@ pub use self::{
     conversion::Conversion,
     load::{Gauge, Load},
     scrubbing::ScrubProgress,
-    striping::{sort_for_stripes, striped_containers},
+    striping::{Inflow, Lull, sort_for_stripes, striped_containers},
 };
 use crate::{
     QUORUM, SLOTS,

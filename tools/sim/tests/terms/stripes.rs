@@ -277,6 +277,23 @@ fn an_idle_grid_stripes_its_new_blocks_once_and_a_busy_one_does_not() {
 }
 
 #[test]
+fn a_grid_that_takes_a_small_backup_every_other_second_stripes_its_full_containers() {
+    let mut shape = Shape::default();
+    (shape.settings.container_bytes, shape.limits.stripe_from_bytes) = (64 << 10, 4_000);
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("kept", &grid.data(400_000));
+    let first = Vec::from_iter(leaves(&grid).into_iter().map(|(address, _)| address));
+    for _ in 0..100 {
+        grid.back_up("trickle", &grid.data(50));
+        grid.wait(Duration::from_secs(2));
+    }
+    let striped =
+        leaves(&grid).into_iter().filter(|(address, at)| first.contains(address) && at.payload.stripe.is_some());
+    assert!(striped.count() > first.len() / 2);
+    grid.restore_all().unwrap();
+}
+
+#[test]
 fn r11_striping_that_is_cut_short_holds_nobody_up_and_loses_nothing() {
     let (grid, _) = about_to_stripe();
     grid.hold(Leg::Request, |_, fill: Fill| fill.shard.slot == 5 && !fill.recoded.row.is_empty());

@@ -31,7 +31,7 @@ use gridvault_protocol::{
     domains::Domains,
     health::{Agenda, Event, FailedReads, Look, Surveyed},
     limits::Limits,
-    maintenance::{Conversion, MaintenanceTask, TaskPlanner, striped_containers},
+    maintenance::{Conversion, Lull, MaintenanceTask, TaskPlanner, striped_containers},
     manifest::ContainerId,
     map::{Map, Position, Supernode},
     release::{HeldFile, redundant, to_take_over},
@@ -360,14 +360,17 @@ impl Reconciler {
         striped: &mut BTreeSet<ContainerId>,
         tasks: &mut Vec<MaintenanceTask>,
     ) -> bool {
-        if self.budget.idle_for() < self.limits.stripe_after
-            || planner.stripings(tasks, striped, &self.limits).is_empty()
-        {
+        let lull = match !planner.busy && self.budget.idle_for() >= self.limits.stripe_after {
+            true => Lull::Standstill,
+            false if self.chain.disk.store.takes_only_a_trickle() => Lull::Trickle,
+            false => return false,
+        };
+        if planner.stripings(tasks, striped, &self.limits, lull).is_empty() {
             return false;
         }
         let (state, limits) = (state.clone(), self.limits);
         *striped = self.host.compute_bulk(move || striped_containers(&state, &limits)).await;
-        let stripings = planner.stripings(tasks, striped, &limits);
+        let stripings = planner.stripings(tasks, striped, &limits, lull);
         let has_some = !stripings.is_empty();
         if has_some {
             gridvault_protocol::mark("striping at an idle time");
