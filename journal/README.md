@@ -393,3 +393,5 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 4280 [A backup turns to a standby](4280-a-backup-turns-to-a-standby.md)
 - 4281 [Settings and jobs at a second site](4281-settings-and-jobs-at-a-second-site.md)
 - 4282 [A sync skips what has not changed](4282-a-sync-skips-what-has-not-changed.md)
+- 4220 [A hash for each small file](4220-a-hash-for-each-small-file.md)
+- 4221 [Stripes while backups trickle in](4221-stripes-in-a-trickle.md)
