@@ -24,7 +24,6 @@ const READS_AT_ONCE: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
     /// A client waits for it.
-    #[allow(dead_code, reason = "its callers are being moved onto it")]
     Read,
     /// The journal's flush.
     Flush,
