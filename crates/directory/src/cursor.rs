@@ -13,7 +13,7 @@ use std::{
 
 use gridvault_os::stalls::{step, watched};
 use rustix::{
-    fs::{AtFlags, Mode, OFlags, Stat, StatxFlags, openat, statat, statx},
+    fs::{AtFlags, Mode, OFlags, ResolveFlags, Stat, StatxFlags, openat, openat2, statat, statx},
     io::Errno,
 };
 
@@ -24,11 +24,17 @@ pub(crate) const MAX_ATTEMPTS: usize = 4;
 pub(crate) struct Cursor<'a> {
     top: BorrowedFd<'a>,
     last: Option<(PathBuf, OwnedFd)>,
+    leaps: bool,
 }
 
 impl<'a> Cursor<'a> {
     pub fn new(top: &'a OwnedFd) -> Self {
-        Self { top: top.as_fd(), last: None }
+        Self { top: top.as_fd(), last: None, leaps: false }
+    }
+
+    /// For a restore, which opens so many scattered paths that a call for each of their steps would be half of its calls.
+    pub fn leaping(top: &'a OwnedFd) -> Self {
+        Self { leaps: true, ..Self::new(top) }
     }
 
     /// Opens the directory at `path`. The descriptor is `O_PATH`, so it can only be used to open names in it.
@@ -38,9 +44,17 @@ impl<'a> Cursor<'a> {
             let further =
                 self.last.take().and_then(|(last, directory)| Some((path.strip_prefix(last).ok()?, directory)));
             let (steps, mut directory) = further.map_or((path, None), |(steps, directory)| (steps, Some(directory)));
+            let (flags, above) = (OFlags::PATH | OFlags::DIRECTORY, directory.as_ref().map_or(self.top, AsFd::as_fd));
+            let within = ResolveFlags::NO_SYMLINKS | ResolveFlags::BENEATH;
+            // Steps also open a path that is too long for one call, and tell why another cannot be opened.
+            if self.leaps
+                && let Ok(reached) = openat2(above, steps, flags | OFlags::CLOEXEC, Mode::empty(), within)
+            {
+                return Ok(self.last.insert((path.into(), reached)).1.as_fd());
+            }
             for name in steps {
                 let above = directory.as_ref().map_or(self.top, AsFd::as_fd);
-                directory = Some(open(above, name, OFlags::PATH | OFlags::DIRECTORY)?);
+                directory = Some(open(above, name, flags)?);
             }
             self.last = directory.map(|directory| (path.into(), directory));
         }

@@ -194,7 +194,7 @@ impl Target {
         read_only: &ReadOnly,
         mut deleter: Option<&mut Deleter>,
     ) -> Result<()> {
-        let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
+        let (entries, mut cursor) = (self.catalog.entries(), Cursor::leaping(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // Create the missing parents of the chosen paths. Those that exist are left as they are.
         let above = BTreeSet::from_iter(ranges.iter().flat_map(|range| self.catalog.ancestors(range.start).skip(1)));
@@ -239,7 +239,7 @@ impl Target {
             let step = |cursor: &mut Cursor, &index: &usize| {
                 self.note(index, watched(self.catalog.path(index), || step(self, cursor, index)))
             };
-            unwatched(|| threads.install(|| level.par_iter().for_each_init(|| Cursor::new(&self.top), step)));
+            unwatched(|| threads.install(|| level.par_iter().for_each_init(|| Cursor::leaping(&self.top), step)));
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
         // If this restore is interrupted, the next finds these directories there, and leaves them as they are.
@@ -268,7 +268,7 @@ impl Target {
         }
         others.retain(|&index| self.kept_mode.is_none() || !self.keep_other(&mut cursor, index, &later_names));
         others.into_iter().for_each(|index| self.note(index, self.make_other(&mut cursor, index)));
-        let (mut source, mut copies) = (Cursor::new(&self.top), Vec::new());
+        let (mut source, mut copies) = (Cursor::leaping(&self.top), Vec::new());
         for (index, first) in links {
             match self.make_link(&mut cursor, index, &mut source, first) {
                 Ok(false) if entries[index].file().is_some() => copies.push(index),

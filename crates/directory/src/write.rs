@@ -61,7 +61,7 @@ pub(crate) fn write_files(planner: &Planner, indexes: Vec<usize>) -> Result<()> 
         let sender = sender;
         for _ in 0..thread_count() {
             thread::Builder::new().spawn_scoped(scope, || {
-                let (target, mut cursor) = (planner.target, Cursor::new(&planner.target.top));
+                let (target, mut cursor) = (planner.target, Cursor::leaping(&planner.target.top));
                 for Batch { files, mut data } in std::iter::from_fn(|| batches.lock().recv().ok()) {
                     for wanted in files {
                         data.pass_on_to(wanted);

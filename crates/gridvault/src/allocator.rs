@@ -14,10 +14,10 @@ const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 /// For a client, in which one thread fills buffers and another frees them.
 ///
-/// The threads that read files allocate for each leaf and each file. With one arena they spent up to a fifth of their time on its
+/// The threads that read or write files allocate for each leaf and each file. With one arena they spent up to a fifth of their time on its
 /// lock, which is worth the 15 to 35 MiB that four take more (journal 3923).
-pub fn tune_for_streaming(reads_files: bool) {
-    glibc::keep_freed_memory(64 << 20, if reads_files { 4 } else { 1 });
+pub fn tune_for_streaming(has_file_threads: bool) {
+    glibc::keep_freed_memory(64 << 20, if has_file_threads { 4 } else { 1 });
 }
 
 /// Backs the heap with huge pages, for `get` and `put`. They fill some 50 MiB once, and faulting that in page by page is a

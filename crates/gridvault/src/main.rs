@@ -112,8 +112,9 @@ impl Command {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
                 use commands::Command::{Backup, Get, Job, Put, Restore};
-                let reads_files = matches!(&command, Put(put) if !put.reads_stdin()) || matches!(command, Backup(_));
-                allocator::tune_for_streaming(reads_files);
+                let has_file_threads =
+                    matches!(&command, Put(put) if !put.reads_stdin()) || matches!(command, Backup(_) | Restore(_));
+                allocator::tune_for_streaming(has_file_threads);
                 if matches!(command, Get(_) | Put(_)) {
                     allocator::use_huge_pages();
                 }

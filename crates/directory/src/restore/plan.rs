@@ -137,7 +137,7 @@ impl<'a> Planner<'a> {
         if self.target.kept_mode.is_none() {
             return Ok(files);
         }
-        let cursor = || Cursor::new(&self.target.top);
+        let cursor = || Cursor::leaping(&self.target.top);
         let look = |cursor: &mut Cursor, it: &mut Wanted| it.there = self.watch(it.index, || self.look(cursor, it));
         self.threads.install(|| files.par_iter_mut().for_each_init(cursor, look));
         let stays_cached = |cursor: &mut Cursor, it: &Wanted| self.uncache(cursor, it).contains(&false);
@@ -214,7 +214,7 @@ impl<'a> Planner<'a> {
             let unjudged = leaves.iter().filter(|leaf| !all.covers(&leaf.part.range()));
             unjudged_bytes += unjudged.map(|leaf| leaf.part.child.subtree.bytes).sum::<u64>();
             let jobs = Vec::from_iter(leaves.chunk_by(|a, b| a.part.offset / JOB_BYTES == b.part.offset / JOB_BYTES));
-            let state = || (Cursor::new(&self.target.top), Vec::new());
+            let state = || (Cursor::leaping(&self.target.top), Vec::new());
             let judged =
                 jobs.par_iter().map_init(state, |(cursor, buffer), job| self.judge(cursor, buffer, job, files));
             for (number, held) in self.threads.install(|| judged.flatten_iter().collect::<Vec<_>>()) {
@@ -251,7 +251,7 @@ impl<'a> Planner<'a> {
         let judge = |cursor: &mut Cursor, (stamp, it): &mut (Stamp, &mut Wanted)| {
             self.watch(it.index, || judge(cursor, *stamp, it));
         };
-        self.threads.install(|| doubted.par_iter_mut().for_each_init(|| Cursor::new(top), judge));
+        self.threads.install(|| doubted.par_iter_mut().for_each_init(|| Cursor::leaping(top), judge));
         Ok(())
     }
 
