@@ -80,7 +80,7 @@ mod tests {
     #[test]
     fn a_run_dates_only_the_domains_that_are_in_step_and_no_late_or_misdated_mark_stays() {
         let in_step = Some(InStep { state: 1, until_ms: 2, deletions: false, returns: true });
-        let mark = |domain, time_ms, in_step| SyncMark {
+        let heard = |domain, time_ms, in_step| SyncMark {
             domain,
             grid: 7,
             source: Salt([1; 16]),
@@ -96,8 +96,11 @@ mod tests {
             assert_eq!(restored, table);
             [good, behind].map(|domain| table.read(domain).synced_ms(true)[&(domain, 7)])
         };
-        assert_eq!(note(&[mark(good, 10, in_step), mark(behind, 10, None), mark(Domain::ANY, 20, None)], 25), [20, 10]);
-        assert_eq!(note(&[mark(good, 5, None), mark(behind, 999, None)], 30), [20, 30]);
-        assert_eq!(note(&[mark(behind, 12, None)], 15), [20, 12]);
+        assert_eq!(
+            note(&[heard(good, 10, in_step), heard(behind, 10, None), heard(Domain::ANY, 20, None)], 25),
+            [20, 10]
+        );
+        assert_eq!(note(&[heard(good, 5, None), heard(behind, 999, None)], 30), [20, 30]);
+        assert_eq!(note(&[heard(behind, 12, None)], 15), [20, 12]);
     }
 }
