@@ -80,7 +80,7 @@ class Layout:
         return backup_counts([it.size for it in sources if it.is_busy], offered_bytes - sum(once)) + [1] * len(once)
 
     def sources_on(self, machine: str) -> list[Source]:
-        """The largest first, each goes to the machine that has the least bytes of its kind so far."""
+        """The busy ones come first. The largest first, each goes to the machine that has the least bytes of its kind so far."""
         mine = []
         for is_busy in (True, False):
             loads = [(0, name) for name in sorted(self.sources)]

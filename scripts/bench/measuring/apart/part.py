@@ -113,11 +113,19 @@ class Part:
         with self.phase("forming", at):
             grid.start()
             grid.join()
-        with self.phase("tokens", time.time(), self.sources):
-            clients = stage.enrol([stage.client(it.number, it.rank, it.size, True) for it in self.sources])
-        with self.phase("earlier versions", time.time(), self.sources):
-            plans = [Plan(EARLIER_VERSIONS if it.is_busy else VERSIONS_OF_A_SMALL_CLIENT) for it in self.sources]
-            stage.perform([(back_up, *it) for it in zip(clients, plans, strict=True)], 3 * self.log.cores)
+        clients = [stage.client(it.number, it.rank, it.size, True) for it in self.sources]
+        busy = sum(it.is_busy for it in self.sources)
+
+        def write(clients: list[Client], versions: int) -> None:
+            stage.perform([(back_up, it, Plan(versions)) for it in clients], 3 * self.log.cores)
+
+        # A grid makes some 500 tokens a second, so the busy clients do not wait for all.
+        with self.phase("earlier versions", time.time(), clients), ThreadPoolExecutor(1) as beside:
+            with self.phase("tokens", time.time(), clients):
+                writing = beside.submit(write, stage.enrol(clients[:busy]), EARLIER_VERSIONS)
+                stage.enrol(clients[busy:])
+            write(clients[busy:], VERSIONS_OF_A_SMALL_CLIENT)
+            writing.result()
         ensure(not stage.failures, f"before the night, {stage.failures[:1]}")
 
     def slow_down(self, at: float, seconds: int) -> None:
