@@ -17,7 +17,7 @@ The grid names slow gateways as they advertise themselves, which was by address.
 
 My first guess was that the map had not marked the nodes as starved.
 
-**Gain.** With 240 nodes, 22 commits took over 20 s between 50 and 130 s of the night. After the change none took over 9.2 s, beside a heavier load.
+**Gain.** With 240 nodes, 16 commits that began between 50 and 130 s of the night took over 20 s. After the change none took over 11 s, beside a heavier load.
 
 ## One block can take a whole disk
 
