@@ -237,6 +237,21 @@ def names_that_windows_cannot_have(folder: Path) -> None:
 
 
 @check
+def what_wine_lacks_is_named(folder: Path) -> None:
+    source = folder / "source"
+    os.setxattr(write(source / "streamed", b"x"), "user.stream.Zone.Identifier", b"y")
+    (source / "link").symlink_to(write(source / "sub" / "file", b"x").parent)
+    os.mkfifo(source / "pipe")
+    run(LINUX, "backup", "lacks", source)
+    errors = run(WINDOWS, "restore", "lacks", folder / "back", code=1).stderr.decode()
+    for name in "streamed", "link", "pipe":
+        assert f'error: "./{name}"' in errors or os.path.lexists(folder / "back" / name), errors
+    assert (folder / "back" / "sub" / "file").exists() and not list((folder / "back").glob(".gridvault*"))
+    (source / "pipe").unlink()
+    assert b'error: "./link"' in run(WINDOWS, "backup", "lacks", source, code=1).stderr
+
+
+@check
 def what_cannot_be_read_is_named(folder: Path) -> None:
     source = folder / "source"
     locked, busy = write(source / "sub" / "locked", b"locked"), write(source / "busy", b"busy")

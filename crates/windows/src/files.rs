@@ -21,9 +21,9 @@ use windows_sys::Win32::{
 pub use windows_sys::Win32::{
     Foundation::{GENERIC_READ, GENERIC_WRITE},
     Storage::FileSystem::{
-        FILE_ATTRIBUTE_DIRECTORY, FILE_ATTRIBUTE_READONLY, FILE_ATTRIBUTE_REPARSE_POINT, FILE_FLAG_BACKUP_SEMANTICS,
-        FILE_FLAG_OPEN_REPARSE_POINT, FILE_LIST_DIRECTORY, FILE_READ_ATTRIBUTES, FILE_SHARE_READ, FILE_SHARE_WRITE,
-        FILE_WRITE_ATTRIBUTES, READ_CONTROL, WRITE_DAC, WRITE_OWNER,
+        DELETE, FILE_ATTRIBUTE_DIRECTORY, FILE_ATTRIBUTE_READONLY, FILE_ATTRIBUTE_REPARSE_POINT,
+        FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT, FILE_LIST_DIRECTORY, FILE_READ_ATTRIBUTES,
+        FILE_SHARE_READ, FILE_SHARE_WRITE, FILE_WRITE_ATTRIBUTES, READ_CONTROL, WRITE_DAC, WRITE_OWNER,
     },
     System::SystemServices::{IO_REPARSE_TAG_MOUNT_POINT, IO_REPARSE_TAG_SYMLINK},
 };
@@ -104,9 +104,17 @@ pub fn set_marks(file: &File, attributes: u32, created: i64, modified: i64) -> i
         FileAttributes: attributes & SETTABLE | api::FILE_ATTRIBUTE_NORMAL,
         ..FILE_BASIC_INFO::default()
     };
-    let (from, bytes) = ((&raw const basics).cast(), size_of_val(&basics) as u32);
-    // SAFETY: the handle is open, and the structure is that of the class.
-    check(unsafe { api::SetFileInformationByHandle(file.as_raw_handle(), api::FileBasicInfo, from, bytes) })
+    // SAFETY: that is the structure of the class.
+    unsafe { tell(file, api::FileBasicInfo, &basics) }
+}
+
+/// # Safety
+///
+/// `request` must be laid out as `class` needs.
+unsafe fn tell<T: ?Sized>(file: &File, class: FILE_INFO_BY_HANDLE_CLASS, request: &T) -> io::Result<()> {
+    let (from, bytes) = ((&raw const *request).cast(), size_of_val(request) as u32);
+    // SAFETY: the handle is open, and no more than `bytes` are read.
+    check(unsafe { api::SetFileInformationByHandle(file.as_raw_handle(), class, from, bytes) })
 }
 
 fn control(file: &File, code: u32, into: &mut [u64]) -> io::Result<()> {
@@ -238,11 +246,30 @@ pub fn type_of(file: &File) -> Type {
     }
 }
 
-/// Fails if anything answers to the name `to`.
-pub fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
-    let (from, to) = (wide(verbatim(from)?)?, wide(verbatim(to)?)?);
-    // SAFETY: both names end with a NUL.
-    check(unsafe { api::MoveFileExW(from.as_ptr(), to.as_ptr(), 0) })
+/// Unless it `replaces`, this fails if anything answers to the name `to`.
+pub fn rename(thing: &File, to: &Path, replaces: bool) -> io::Result<()> {
+    let (to, start) = (wide(verbatim(to)?)?, std::mem::offset_of!(api::FILE_RENAME_INFO, FileName));
+    let mut words = vec![0u64; (start + size_of_val(&to[..])).div_ceil(8)];
+    let request = words.as_mut_ptr().cast::<api::FILE_RENAME_INFO>();
+    // SAFETY: the words are aligned for the request, and have room for it and the name that follows it.
+    unsafe {
+        (*request).Anonymous.ReplaceIfExists = replaces;
+        (*request).FileNameLength = 2 * (to.len() as u32 - 1);
+        request.byte_add(start).cast::<u16>().copy_from_nonoverlapping(to.as_ptr(), to.len());
+    }
+    // SAFETY: that is the request of the class.
+    unsafe { tell(thing, api::FileRenameInfo, &words[..]) }
+}
+
+/// Deletes a file, a link or an empty directory. Before Windows 10 1809, and on FAT, it must not be read-only.
+pub fn delete(thing: &File) -> io::Result<()> {
+    let at_once = api::FILE_DISPOSITION_FLAG_DELETE
+        | api::FILE_DISPOSITION_FLAG_POSIX_SEMANTICS
+        | api::FILE_DISPOSITION_FLAG_IGNORE_READONLY_ATTRIBUTE;
+    // SAFETY: the first class takes flags, and the second a truth.
+    unsafe {
+        tell(thing, api::FileDispositionInfoEx, &at_once).or_else(|_| tell(thing, api::FileDispositionInfo, &true))
+    }
 }
 
 /// What this user may still write in a folder.

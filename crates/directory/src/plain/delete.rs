@@ -1,6 +1,7 @@
 //! Removes from a directory what a version lacks, where that shows that it was not there. No link is followed.
 
 use std::{
+    collections::{BTreeMap, HashSet},
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -47,6 +48,7 @@ pub(super) struct Deleter<'a> {
     dry_run: Option<&'a mut dyn FnMut(&Path)>,
     pub deleted: usize,
     pub problems: Vec<Problem>,
+    noted: HashSet<PathBuf>,
 }
 
 impl<'a> Deleter<'a> {
@@ -56,7 +58,7 @@ impl<'a> Deleter<'a> {
         spared: &'a Spared,
         dry_run: Option<&'a mut dyn FnMut(&Path)>,
     ) -> Self {
-        Self { top, catalog, spared, dry_run, deleted: 0, problems: Vec::new() }
+        Self { top, catalog, spared, dry_run, deleted: 0, problems: Vec::new(), noted: HashSet::new() }
     }
 
     /// Empties the directories that have the names of the version's files, so that those can replace them.
@@ -130,7 +132,8 @@ impl<'a> Deleter<'a> {
     }
 
     fn note(&mut self, problem: Problem) {
-        if !self.problems.contains(&problem) {
+        // A directory is listed once to clear the way, and once to delete.
+        if self.noted.insert(problem.path.clone()) {
             self.problems.push(problem);
         }
     }
@@ -164,10 +167,10 @@ impl<'a> Deleter<'a> {
             {
                 return Ok(false);
             }
-            way.enter(directory)?;
+            let above = way.enter(directory)?;
             match &mut self.dry_run {
                 Some(tell) => unwatched(|| tell(&path)),
-                None => system::remove(&whole)?,
+                None => system::remove(&whole, above)?,
             }
             self.deleted += 1;
             Ok(true)
@@ -180,7 +183,7 @@ impl<'a> Deleter<'a> {
 }
 
 /// The version's names in one directory, each with whether it is a directory's.
-type Own<'a> = std::collections::BTreeMap<&'a [u8], bool>;
+type Own<'a> = BTreeMap<&'a [u8], bool>;
 
 fn undeleted(path: &Path, why: io::Error) -> Problem {
     Problem::loss(path, format_args!("cannot delete what the version lacks: {why}"))

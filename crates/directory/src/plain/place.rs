@@ -6,7 +6,7 @@
 
 use std::{
     ffi::OsString,
-    fs::{self, File},
+    fs::File,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
@@ -49,9 +49,9 @@ impl<'a> Way<'a> {
     ) -> io::Result<T> {
         let (whole, draft) = (self.top.at(path), self.top.at(&beside(path)));
         let directory = self.enter(path.parent().unwrap_or(path))?;
-        let outcome = make(&draft, directory).and_then(|made| move_in(&draft, &whole, old).map(|()| made));
+        let outcome = make(&draft, directory).and_then(|made| move_in(&draft, &whole, directory, old).map(|()| made));
         if outcome.is_err() {
-            let _ = system::remove(&draft);
+            let _ = system::remove(&draft, directory);
         }
         outcome
     }
@@ -61,21 +61,21 @@ fn beside(path: &Path) -> PathBuf {
     path.with_file_name(format!(".gridvault-{:016x}.partial", rand::random::<u64>()))
 }
 
-fn move_in(draft: &Path, path: &Path, old: Option<&Listed>) -> io::Result<()> {
-    let take_the_name = || system::rename_to_new(draft, path).map_err(unless_taken);
+fn move_in(draft: &Path, path: &Path, directory: &File, old: Option<&Listed>) -> io::Result<()> {
+    let take_the_name = || system::rename(draft, path, directory, false).map_err(unless_taken);
     match old {
         None => take_the_name(),
         // A directory is replaced only if it is empty.
         Some(Listed { is_directory: true, may_be_a_link: false, .. }) => {
-            fs::remove_dir(path).and_then(|()| take_the_name())
+            system::remove(path, directory).and_then(|()| take_the_name())
         }
         // Windows replaces no file that is read-only, and no link to a directory, but lets them be renamed.
-        Some(_) => fs::rename(draft, path).or_else(|_| {
+        Some(_) => system::rename(draft, path, directory, true).or_else(|_| {
             let aside = beside(path);
-            system::rename_to_new(path, &aside)?;
-            take_the_name().inspect_err(|_| _ = system::rename_to_new(&aside, path))?;
+            system::rename(path, &aside, directory, false)?;
+            take_the_name().inspect_err(|_| _ = system::rename(&aside, path, directory, false))?;
             let stays = |why| io::Error::other(format!("it is restored, but the old one stays as {aside:?}: {why}"));
-            system::remove(&aside).map_err(stays)
+            system::remove(&aside, directory).map_err(stays)
         }),
     }
 }

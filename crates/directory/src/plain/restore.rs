@@ -193,7 +193,7 @@ impl Target<'_> {
     /// Returns whether it is new.
     fn make_directory(&self, way: &mut Way, path: &Path, Plan { old, is_private, .. }: &Plan) -> io::Result<bool> {
         let whole = self.top.at(path);
-        way.enter(path.parent().unwrap_or(path))?;
+        let above = way.enter(path.parent().unwrap_or(path))?;
         if old.as_ref().is_some_and(|old| old.may_be_a_link) {
             system::confirm_link(&whole)?;
             if matches!(system::look(&whole, false)?.entry.kind, Kind::Symlink(_)) {
@@ -202,7 +202,7 @@ impl Target<'_> {
         }
         let is_new = old.as_ref().is_none_or(|old| !old.is_directory);
         if is_new {
-            old.as_ref().map(|_| system::remove(&whole)).transpose()?;
+            old.as_ref().map(|_| system::remove(&whole, above)).transpose()?;
             system::create_directory(&whole, *is_private).map_err(unless_taken)?;
         }
         way.enter(path).map(|_| is_new)

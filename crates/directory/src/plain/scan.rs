@@ -169,6 +169,7 @@ impl Looker<'_> {
                     now.binary_search_by(|it| it.name.cmp(&listed.name)).map_or(Ok(None), |place| look(&now[place]));
             }
         }
+        refuse_twins(&mut outcomes);
         let settle = |(listed, outcome): (&Listed, io::Result<Option<Found>>)| {
             let is_its_own = |error: &io::Error| !is_absent(error) || !self.has_gone(directory);
             let loss = |error| Problem::loss(&directory.join(os_name(&listed.name)), error);
@@ -215,6 +216,20 @@ impl Looker<'_> {
     }
 }
 
+/// A directory can list two names that differ only in case, and yet open the same file for both.
+fn refuse_twins(outcomes: &mut [io::Result<Option<Found>>]) {
+    let key = |outcome: &io::Result<Option<Found>>| {
+        let Look { entry, identity, .. } = &outcome.as_ref().ok()?.as_ref()?.look;
+        Some((String::from_utf8_lossy(&entry.name).to_uppercase(), identity.inode)).filter(|_| entry.link.is_none())
+    };
+    let (keys, mut counts) = (Vec::from_iter(outcomes.iter().map(key)), HashMap::<_, usize>::new());
+    keys.iter().flatten().for_each(|key| *counts.entry(key).or_default() += 1);
+    for (outcome, _) in outcomes.iter_mut().zip(&keys).filter(|(_, key)| key.as_ref().is_some_and(|it| counts[it] > 1))
+    {
+        *outcome = Err(io::Error::other("its name and another, which differs only in case, lead to the same file"));
+    }
+}
+
 fn is_absent(error: &io::Error) -> bool {
     error.kind() == ErrorKind::NotFound
 }
@@ -250,5 +265,22 @@ pub(super) fn restless(top: &Top, inventory: &Inventory) -> io::Result<Vec<PathB
             return Ok(restless);
         }
         threads.install(|| restless.par_extend(listed.into_par_iter().filter_map(if_changed)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_names_that_open_one_file_are_both_errors() {
+        let found = |(name, inode): (&str, u64)| {
+            let entry = Entry { name: name.as_bytes().into(), ..Entry::default() };
+            let look = Look { entry, device: 0, identity: Stamp { inode, changed: Default::default() } };
+            Ok(Some(Found { look, is_a_top: false, why_no_attributes: None }))
+        };
+        let mut outcomes = [("Ä", 1), ("ä", 1), ("B", 2), ("b", 3), ("c", 1)].map(found);
+        refuse_twins(&mut outcomes);
+        assert_eq!(outcomes.map(|it| it.is_ok()), [false, false, true, true, true]);
     }
 }

@@ -114,11 +114,11 @@ pub fn set(thing: &File, Entry { mode, modified: Time { seconds, nanoseconds }, 
     thing.set_modified(time.ok_or(io::ErrorKind::InvalidInput)?)
 }
 
-pub fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
-    fs::hard_link(from, to).and_then(|()| fs::remove_file(from))
+pub fn rename(from: &Path, to: &Path, _directory: &File, replaces: bool) -> io::Result<()> {
+    if replaces { fs::rename(from, to) } else { fs::hard_link(from, to).and_then(|()| fs::remove_file(from)) }
 }
 
 /// A file, a link or an empty directory.
-pub fn remove(path: &Path) -> io::Result<()> {
+pub fn remove(path: &Path, _directory: &File) -> io::Result<()> {
     if fs::symlink_metadata(path)?.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
 }

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-pub use gridvault_windows::{files::rename_to_new, security::create_directory};
+pub use gridvault_windows::security::create_directory;
 use gridvault_windows::{
     files::{self, Marks, Volume, final_path, path_on_volume},
     security,
@@ -274,24 +274,27 @@ pub fn set(thing: &File, entry: &Entry) -> io::Result<()> {
         .and(failed("time", modified.map(drop).map_err(Into::into)))
 }
 
+/// While this is open, the thing stays in its `directory`, which therefore cannot be turned into a junction.
+fn pin(path: &Path, directory: &File, rights: u32) -> io::Result<File> {
+    let sharing = files::FILE_SHARE_READ | files::FILE_SHARE_WRITE;
+    let thing = options(files::DELETE | rights, false).share_mode(sharing).open(path)?;
+    check_that_it_is_in(directory, &thing).map(|()| thing)
+}
+
+/// Both names lie in `directory`.
+pub fn rename(from: &Path, to: &Path, directory: &File, replaces: bool) -> io::Result<()> {
+    files::rename(&pin(from, directory, 0)?, to, replaces)
+}
+
 /// A file, a link or an empty directory.
-pub fn remove(path: &Path) -> io::Result<()> {
-    let marks = Marks::of(&options(0, false).open(path)?)?;
-    let remove = || {
-        if marks.attributes & files::FILE_ATTRIBUTE_DIRECTORY == 0 {
-            fs::remove_file(path)
-        } else {
-            fs::remove_dir(path)
-        }
-    };
-    remove().or_else(|refusal| {
-        // Another name of it may lie elsewhere, and stays read-only.
-        if marks.attributes & files::FILE_ATTRIBUTE_READONLY == 0 || marks.links > 1 {
-            return Err(refusal);
-        }
-        let thing = options(files::FILE_WRITE_ATTRIBUTES, false).open(path)?;
-        files::set_marks(&thing, marks.attributes & !files::FILE_ATTRIBUTE_READONLY, 0, 0)?;
-        drop(thing);
-        remove()
-    })
+pub fn remove(path: &Path, directory: &File) -> io::Result<()> {
+    let Err(refusal) = files::delete(&pin(path, directory, 0)?) else { return Ok(()) };
+    let thing = pin(path, directory, files::FILE_WRITE_ATTRIBUTES)?;
+    let Marks { attributes, links, .. } = Marks::of(&thing)?;
+    // Another name of it may lie elsewhere, and stays read-only.
+    if attributes & files::FILE_ATTRIBUTE_READONLY == 0 || links > 1 {
+        return Err(refusal);
+    }
+    files::set_marks(&thing, attributes & !files::FILE_ATTRIBUTE_READONLY, 0, 0)?;
+    files::delete(&thing)
 }
