@@ -196,6 +196,20 @@ def streams_deduplicate_across_systems(folder: Path) -> None:
 
 
 @check
+def many_small_files(folder: Path) -> None:
+    source = folder / "source"
+    files = [write(source / str(number % 30) / str(number), dice.randbytes(12_000)) for number in range(3000)]
+    for read_files in 3000, 20, 20:
+        assert summary(WINDOWS, "backup", "small", source)["read_files"] == read_files
+        run(LINUX, "restore", "small", folder / "linux")
+        assert_same(source, folder / "linux")
+        for path in dice.sample(files, 20):
+            write(path, dice.randbytes(12_000))
+    run(WINDOWS, "restore", "small", source)
+    assert_same(source, folder / "linux")
+
+
+@check
 def a_tree_from_linux(folder: Path) -> None:
     source = folder / "source"
     grow(source)

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::{BATCH_BYTES, Reader, Round, SMALL_FILE_BYTES, Unread};
 use crate::{
     Entry, File, Kind,
+    hashes::stamp_if_hashed,
     items::Item,
     plain::{Top, system},
     stamps::wait_out_ticks,
@@ -75,6 +76,7 @@ impl Reader<'_> {
                     is_torn: !is_sound,
                     ..before.entry
                 };
+                seen.hash = stamp_if_hashed(entry).map(|_| self.output.strong_hasher.finalize().into());
                 break;
             }
             thread::sleep(REST);
@@ -86,6 +88,7 @@ impl Reader<'_> {
     fn read_whole(&mut self, source: &UncachedFile, bytes: u64) -> io::Result<File> {
         let (place, has_own_leaves) = (self.output.bytes, bytes >= SMALL_FILE_BYTES);
         self.output.hasher.reset();
+        self.output.strong_hasher.reset();
         self.output.cuts.extend(has_own_leaves.then_some(self.output.filled));
         let bytes = self.read_extent(source, 0..bytes)?;
         self.output.cuts.extend(has_own_leaves.then_some(self.output.filled));
