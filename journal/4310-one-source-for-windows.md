@@ -52,11 +52,26 @@ Neither `cmd.exe` nor Windows PowerShell stops at a program's failure. A batch f
 `rd` and of redirections, and ends in silence at a call of another batch file. So each line is a command of its own, and a line that
 would hide a failure or count on a `cd` is refused.
 
+## Under wine 8
+
+From one run of `scripts/check/windows`, on 16 nodes. The tree has 204 files and the stream 48 MiB. inotify confirms which files were read.
+
+| Night | Change | Files read: plain, sealed | Bytes sent of the stream: plain, sealed |
+|---|---|--:|--:|
+| 1 | | 203, 203 | 50,563,394; 51,469,990 |
+| 2 | None | 0, 0 | 7,064; 7,065 |
+| 3 | Ten files keep their size and time; one is deleted, and one added; 1,000 bytes are inserted | 11, 10 | 76,860; 88,169 |
+
+32 MiB from one system, put again from the other under an unrelated key, had 0 new bytes in 20 of 21 tries. The other, right
+after a killed node was started again, had 2.9 MB. In a control, Linux against Linux had 5.5 MB at that moment, and 0 in its 15 other tries.
+So that is no matter of Windows, and its cause was not traced. The check now kills its node last. No speed was measured: wine's says little.
+
 ## What went wrong
 
 - An earlier trial had to build the standard library from source. `rustup target add` worked.
 - `GetFinalPathNameByHandle` fails in wine 8 beyond 260 characters. The check of a thing's directory now asks for its path on its volume.
 - The cache's files were to inherit their folder's access list. Wine inherits nothing, so the check found them readable by all. Each now
   gets its own.
+- The check took a secret's mode of 0750 for a leak. That is how wine shows the administrators' rights.
 - Wine's `CreateSymbolicLink` is said to succeed and do nothing, so a link is looked at after it is made.
 - A job took its backup's exit code `as u8`. On Windows that would have made 0x100 a success.

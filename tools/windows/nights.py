@@ -168,24 +168,6 @@ def sealed_nights(folder: Path) -> None:
 
 
 @check
-def a_node_is_killed(folder: Path) -> None:
-    data, source = dice.randbytes(64 * MIB), folder / "source"
-    grow(source)
-    name, process = next(re.finditer(r"^(node\S*)\s.*?\b(\d{2,})\b", local("ls"), flags=re.MULTILINE)).groups()
-    assert str(GRID).encode() in Path(f"/proc/{process}/cmdline").read_bytes()
-    with subprocess.Popen(line(WINDOWS, "put", "killed/stream", "--trust-pipe"), stdin=subprocess.PIPE) as put:
-        assert put.stdin
-        put.stdin.write(data[: 40 * MIB])
-        os.kill(int(process), signal.SIGKILL)
-        run(WINDOWS, "backup", "killed/tree", source, "--secret", SECRET)
-        put.stdin.write(data[40 * MIB :])
-    assert put.returncode == 0 and run(WINDOWS, "get", "killed/stream").stdout == data
-    run(WINDOWS, "restore", "killed/tree", folder / "back", "--secret", SECRET)
-    assert_same(source, folder / "back")
-    local("start", name)
-
-
-@check
 def streams_deduplicate_across_systems(folder: Path) -> None:
     for number, (first, second) in enumerate([(LINUX, WINDOWS), (WINDOWS, LINUX)]):
         for sealing in list[Word](["--unsealed"]), ["--secret", SECRET]:
@@ -318,7 +300,10 @@ def secrets_and_the_cache_are_private(folder: Path) -> None:
     subprocess.run([*WINDOWS, "put", "cached", dos(write(folder / "image", dice.randbytes(40 * MIB)))], check=True)
     cached = list((own / "gridvault-fingerprints").glob("*.gridvault-cache"))
     private = [SECRET, own / "gridvault-fingerprints", *cached]
-    assert cached and not any(path.stat().st_mode & 0o077 for path in private), [shown(path) for path in private]
+    # Wine gives the administrators' rights to the file's group, so the list itself is asked.
+    allowed = {who for path in private for who in re.findall(r";;;([^)]*)\)", shown(path))}
+    assert cached and len(allowed - {"SY", "BA"}) == 1 and "WD" not in allowed, allowed
+    assert not any(path.stat().st_mode & 0o007 for path in private)
     assert run(WINDOWS, "secret", "print", SECRET).stdout == run(LINUX, "secret", "print", SECRET).stdout
 
 
@@ -349,6 +334,25 @@ def jobs(folder: Path) -> None:
         finally:
             first.send_signal(signal.SIGINT)
     assert first.returncode == 1 and log.read_text().split() == ["began", "after"] and versions() == 1
+
+
+@check
+def a_node_is_killed(folder: Path) -> None:
+    """It comes last, since a stream that is stored while a node returns deduplicates less well, from Linux too."""
+    data, source = dice.randbytes(64 * MIB), folder / "source"
+    grow(source)
+    name, process = next(re.finditer(r"^(node\S*)\s.*?\b(\d{2,})\b", local("ls"), flags=re.MULTILINE)).groups()
+    assert str(GRID).encode() in Path(f"/proc/{process}/cmdline").read_bytes()
+    with subprocess.Popen(line(WINDOWS, "put", "killed/stream", "--trust-pipe"), stdin=subprocess.PIPE) as put:
+        assert put.stdin
+        put.stdin.write(data[: 40 * MIB])
+        os.kill(int(process), signal.SIGKILL)
+        run(WINDOWS, "backup", "killed/tree", source, "--secret", SECRET)
+        put.stdin.write(data[40 * MIB :])
+    assert put.returncode == 0 and run(WINDOWS, "get", "killed/stream").stdout == data
+    run(WINDOWS, "restore", "killed/tree", folder / "back", "--secret", SECRET)
+    assert_same(source, folder / "back")
+    local("start", name)
 
 
 def main() -> int:
