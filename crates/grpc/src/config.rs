@@ -151,8 +151,11 @@ impl ClientConfig {
 
     /// The configuration as TOML, including the secret tokens, and with the first site first.
     pub fn text(&self) -> io::Result<String> {
-        toml::to_string_pretty(self.turned().filter(|_| self.is_at_standby).as_ref().unwrap_or(self))
-            .map_err(io::Error::other)
+        let mut home = self.turned().filter(|_| self.is_at_standby).unwrap_or_else(|| self.clone());
+        let standby = home.standby.take().map(toml::Table::try_from).transpose().map_err(io::Error::other)?;
+        // Under a table's heading, a line that somebody appends would belong to the standby.
+        let lines = standby.into_iter().flatten().map(|(key, value)| format!("standby.{key} = {value}\n"));
+        Ok(toml::to_string_pretty(&home).map_err(io::Error::other)? + &String::from_iter(lines))
     }
 
     pub fn credentials(&self) -> io::Result<ClientCredentials> {

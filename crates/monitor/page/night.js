@@ -45,11 +45,13 @@ export function badges({ overdue, state, flag }) {
   return [overdue && pill('bad', 'Overdue'), latest && pill(GROUPS[state] ?? 'idle', latest), flag && pill('warn', FLAGS[flag][0])];
 }
 
-export function remarks({ run, flag, overdue, every_seconds: every }, now) {
+export function remarks({ run, flag, overdue, every_seconds: every, other_site_ms: known }, now) {
   return [
     run && (run.failure === null ? `Began ${ago(run.began_ms, now)}.` : `${moment(run.heard_ms)}: ${run.failure}`),
     flag && FLAGS[flag][1],
     overdue && `Expected every ${duration(every)}.`,
+    (overdue || Boolean(run?.failure)) && typeof known === 'number'
+      && `It may have backed up at its other site${known ? ` since ${moment(known)}` : ''}.`,
   ].filter(Boolean).map(remark => html('p', {}, remark));
 }
 

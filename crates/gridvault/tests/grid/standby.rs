@@ -19,9 +19,8 @@ fn step(number: usize) -> &'static str {
 /// Each tenant has a folder and a cache of its own, and its keys lie under `$own`.
 fn as_tenant(grid: &Grid, tenant: &str, script: &str) -> Outcome {
     let (kind, _) = tenant.split_once('-').unwrap();
-    let secret = if kind == "sealed" { "GRIDVAULT_SECRET_FILE=../secret" } else { "" };
     grid.shell(&format!(
-        "set -e; cd {tenant}; export GRIDVAULT_CONFIG=$PWD/client.toml XDG_CACHE_HOME=$PWD/cache {secret}; own={kind}\n{script}"
+        "set -e; cd {tenant}; export GRIDVAULT_CONFIG=$PWD/client.toml XDG_CACHE_HOME=$PWD/cache; own={kind}\n{script}"
     ))
 }
 
@@ -87,7 +86,8 @@ fn the_night_goes_on_at_the_standby_when_the_first_site_dies_in_it_and_both_end_
             "set -e; mkdir -p {tenant}/tree; cd {tenant}; cp ../content-1 dump; split -b 100K ../content-2 tree/
             qemu-img convert -O qcow2 ../content-3 disk.qcow2
             gridvault token create {tenant} --role append --domain {domain} --prefix {kind}/ --expect-every 26h \
-                --standby ../second.toml --out client.toml"
+                --standby ../second.toml --out client.toml
+            if test {kind} = sealed; then echo 'secret = \"../secret\"' >>client.toml; fi"
         );
         first.shell(&script).succeeds();
     }
@@ -103,9 +103,8 @@ fn the_night_goes_on_at_the_standby_when_the_first_site_dies_in_it_and_both_end_
     let jobs = |grid: &Grid| {
         let jobs = grid.run("overdue --all --json").stdout;
         let jobs = serde_json::Deserializer::from_slice(&jobs).into_iter::<Value>().map(Result::unwrap);
-        let twins = jobs.filter(|job| job["has_twin"] == true);
         BTreeSet::from_iter(
-            twins.map(|it| ["token", "key", "last", "state", "overdue"].map(|field| it[field].to_string())),
+            jobs.map(|it| ["token", "key", "last", "state", "overdue"].map(|field| it[field].to_string())),
         )
     };
     assert_eq!((jobs(&second).len(), jobs(&second)), (18, jobs(&first)));
@@ -158,6 +157,8 @@ fn the_night_goes_on_at_the_standby_when_the_first_site_dies_in_it_and_both_end_
 
     first.up_again();
     first.shell(step(3)).succeeds();
+    let done = |grid| BTreeSet::from_iter(jobs(grid).into_iter().filter(|job| job[3].contains("done")));
+    assert_eq!((done(&first).len(), done(&first)), (19, done(&second)));
     each(everybody(), |tenant| assert_restores(&first, tenant, ""));
     each(tenants, |tenant| {
         change(&first, tenant, 3);

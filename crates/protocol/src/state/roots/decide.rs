@@ -476,7 +476,10 @@ impl Draft<'_> {
     }
 
     fn note_job(&mut self, root: &Root) {
-        if let Some(part) = JobPart::of_backup(root, self.stamp.joint_job.as_deref()) {
+        // An administrator's sync copies the job of a client that has a standby, which must not count twice.
+        let has_its_own_job =
+            root.is_copy() && root.facts.signature.is_some() && self.stamp.by.role >= Role::DomainAdmin;
+        if let Some(part) = JobPart::of_backup(root, self.stamp.joint_job.as_deref()).filter(|_| !has_its_own_job) {
             self.add(Effect::NoteJob { part: part.into(), time_ms: self.stamp.time_ms });
         }
     }
