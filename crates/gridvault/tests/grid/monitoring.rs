@@ -53,8 +53,8 @@ fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
     // A rule on a metric that has been renamed would pass its own tests, and never fire.
     let alerts = fs::read_to_string(ALERTS).unwrap();
     let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    // No sync runs here. `second_site.rs` looks for its metric.
-    let words = words.filter(|word| *word != "gridvault_sync_lag_seconds");
+    // No sync runs here. `second_site.rs` looks for its metrics.
+    let words = words.filter(|word| !["gridvault_sync_lag_seconds", "gridvault_sync_waiting_changes"].contains(word));
     words.filter(|word| word.starts_with("gridvault_") && !word.ends_with('_')).for_each(|name| prometheus.sees(name));
 
     grid.run("token revoke prometheus").succeeds();

@@ -100,6 +100,7 @@ fn an_administrators_sync_follows_every_domain_and_its_deletions() {
     let metrics = first.shell(&format!("curl --silent --noproxy '*' http://{address}/metrics")).succeeds().text();
     follower.kill().and_then(|()| follower.wait()).unwrap();
     assert!(metrics.contains("\ngridvault_sync_lag_seconds "), "{metrics}");
+    assert!(metrics.contains("\ngridvault_sync_waiting_changes 0"), "{metrics}");
 
     // The first grid's versions are no copies, so nothing that the second lacks is deleted there.
     second.run("rm db --domain acme").succeeds();

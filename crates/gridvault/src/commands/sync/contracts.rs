@@ -13,6 +13,8 @@ pub struct Changes {
 }
 
 /// What would give the settings `old` the contract of `new`. Parity and salts are each site's own.
+///
+/// After any number of the changes, each key has either its old policy or its new one.
 pub fn changes(old: &DomainSettings, new: &DomainSettings) -> Changes {
     let mut changes = Changes::default();
     let mut add =
@@ -33,8 +35,10 @@ pub fn changes(old: &DomainSettings, new: &DomainSettings) -> Changes {
     let mut differing = Vec::from_iter(prefixes.iter().filter(|it| old.policies.get(**it) != new.policies.get(**it)));
     let keeps_all =
         differing.is_empty() || prefixes.iter().all(|it| keeps_as_much(policy_at(old, it), policy_at(new, it)));
-    // Those that go come first, since a domain may have only so many.
-    differing.sort_by_key(|prefix| new.policies.contains_key(**prefix));
+    // New ones come first, the longest first, and then those that go, the shortest first.
+    differing
+        .sort_by_key(|prefix| prefix.len().cast_signed() * if new.policies.contains_key(**prefix) { -1 } else { 1 });
+    differing.sort_by_key(|prefix| !new.policies.contains_key(**prefix));
     for &prefix in differing {
         add(keeps_all, DomainChange::Policy { prefix: prefix.clone(), policy: new.policies.get(prefix).cloned() });
     }
@@ -133,9 +137,15 @@ mod tests {
             let (new, mut there) = (draw(old.clone(), 2), old.clone());
             let Changes { at_once, waiting } = changes(&old, &new);
             taken += usize::from(!at_once.is_empty());
-            at_once.into_iter().for_each(|change| there.change(change).unwrap());
-            assert!(kept(&there, &roots).is_superset(&kept(&old, &roots)), "{old:?} {new:?}");
-            waiting.into_iter().for_each(|change| there.change(change).unwrap());
+            for change in at_once {
+                there.change(change).unwrap();
+                assert!(kept(&there, &roots).is_superset(&kept(&old, &roots)), "{old:?} {new:?}");
+            }
+            let kept_by_both = &kept(&old, &roots) & &kept(&new, &roots);
+            for change in waiting {
+                there.change(change).unwrap();
+                assert!(kept(&there, &roots).is_superset(&kept_by_both), "{old:?} {new:?}");
+            }
             assert_eq!(there, new);
         }
         assert!(taken > 100, "{taken}");

@@ -8,7 +8,7 @@ use gridvault_api::{AdminCommand, AdminReply, JobRecord, SiteCommand};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 
-use super::marks::Before;
+use super::{batches, marks::Before};
 
 /// The records that the target lacks, under its own tokens. Ask before the versions are copied, so that no job is done there
 /// whose backup has yet to come.
@@ -33,10 +33,7 @@ pub async fn news([source, target]: [&Client; 2], before: &Before) -> anyhow::Re
 /// Copies the records of the target's domains whose sync is `complete`.
 pub async fn copy(target: &Client, mut news: Vec<JobRecord>, complete: &BTreeSet<Domain>) -> anyhow::Result<()> {
     news.retain(|record| complete.contains(&record.domain));
-    for some in news.chunks(SiteCommand::MAX_ITEMS / 2) {
-        target.execute(AdminCommand::Sites(SiteCommand::CopyJobs(some.to_vec()))).await?;
-    }
-    Ok(())
+    Ok(batches::send(target, &news, SiteCommand::MAX_ITEMS, SiteCommand::CopyJobs).await?)
 }
 
 async fn list(client: &Client) -> anyhow::Result<Vec<JobRecord>> {

@@ -12,7 +12,7 @@ use gridvault_block::Domain;
 use gridvault_client::{Client, SyncOptions};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::routes::Route;
+use super::{batches, routes::Route};
 use crate::commands::domain;
 
 /// What an administrator can learn of a whole grid in a few calls.
@@ -145,8 +145,5 @@ impl Before {
 
 /// Sends the marks in their order.
 pub async fn leave(target: &Client, marks: &[SyncMark]) -> gridvault_client::Result<()> {
-    for some in marks.chunks(SiteCommand::MAX_ITEMS) {
-        target.execute(AdminCommand::Sites(SiteCommand::NoteSync(some.to_vec()))).await?;
-    }
-    Ok(())
+    batches::send(target, marks, SiteCommand::MAX_ITEMS, SiteCommand::NoteSync).await
 }

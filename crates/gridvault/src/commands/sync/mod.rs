@@ -1,5 +1,6 @@
 //! `gridvault sync`: copies backups to a second grid.
 
+mod batches;
 mod contracts;
 mod follow;
 mod jobs;

@@ -12,7 +12,7 @@ use gridvault_block::Domain;
 use gridvault_client::Client;
 use serde_json::json;
 
-use super::{Args, contracts, marks::Before, routes::Route};
+use super::{Args, batches, contracts, marks::Before, routes::Route};
 use crate::commands::{
     console::{count, note, print},
     domain::describe,
@@ -111,10 +111,9 @@ pub async fn copy(
         }
     }
 
-    for serials in to_suspend.chunks(SiteCommand::MAX_ITEMS) {
-        let suspend = SiteCommand::Suspend { serials: serials.to_vec(), is_suspended: true };
-        target.execute(AdminCommand::Sites(suspend)).await.context("cannot stop the writes of revoked tokens")?;
-    }
+    let suspend = |serials| SiteCommand::Suspend { serials, is_suspended: true };
+    let suspending = batches::send(target, &to_suspend, SiteCommand::MAX_ITEMS, suspend);
+    suspending.await.context("cannot stop the writes of revoked tokens")?;
     set_domains(target, &at_once).await?;
     execute_all(target, expecting).await?;
     if let Some(accepted) = args.accept.as_ref().filter(|_| waiting.count() > 0) {
@@ -161,19 +160,11 @@ fn governed<'a>(before: &Before, routes: &'a [Route], args: &Args) -> Vec<&'a Ro
     taken
 }
 
-/// Some domains at a time, and fewer if they have many policies, since the map carries each command's audit event.
-pub async fn set_domains(target: &Client, mut left: &[(Domain, Vec<DomainChange>)]) -> anyhow::Result<()> {
-    const MAX_CHANGES: usize = 4 * SiteCommand::MAX_DOMAINS;
-    while !left.is_empty() {
-        let sums = left.iter().take(SiteCommand::MAX_DOMAINS).scan(0, |sum, (_, changes)| {
-            *sum += changes.len();
-            Some(*sum)
-        });
-        let (some, rest) = left.split_at(sums.take_while(|sum| *sum <= MAX_CHANGES).count().max(1));
-        target.execute(AdminCommand::Sites(SiteCommand::SetDomains(some.to_vec()))).await?;
-        left = rest;
-    }
-    Ok(())
+/// A domain with hundreds of new policies takes several commands. See [`contracts::changes`] for why that is safe.
+pub async fn set_domains(target: &Client, all: &[(Domain, Vec<DomainChange>)]) -> anyhow::Result<()> {
+    let parts =
+        all.iter().flat_map(|(domain, changes)| batches::of(changes, usize::MAX).map(|some| (*domain, some.to_vec())));
+    Ok(batches::send(target, &Vec::from_iter(parts), SiteCommand::MAX_DOMAINS, SiteCommand::SetDomains).await?)
 }
 
 async fn execute_all(target: &Client, commands: Vec<AdminCommand>) -> gridvault_client::Result<()> {
