@@ -10,20 +10,21 @@ use std::{
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    detector::timeouts::LATE,
     health::Event,
-    map::{NodeId, Supernode},
+    map::Supernode,
     state::State,
     survey::{Finding, Holdings, Inventory, compare, compare_blocks, summarize},
 };
 use gridvault_wire::{
     Fault,
-    peer::{Ping, Shard, TakeInventory},
+    peer::{Shard, TakeInventory},
 };
 
 use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause, tells_of_harm};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A previous owner has this long while commits wait. A ping would not tell, since a starved node is quick now and then.
+const BRIEFLY: Duration = Duration::from_millis(300);
 /// Before any block is called lost, holders that are late but alive are asked again, and given this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -57,24 +58,20 @@ impl Reconciler {
         }
         let mut unheard: Vec<_> = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
         // Commits wait for a term's surveys until its last batch is decided, and whoever has just been replaced is likely to
-        // be late with this too. Such a holder is asked only if the others have too little.
-        let mut late = Vec::new();
-        if heard == SLOTS && self.last_survey().is_none_or(|survey| survey.undecided) {
-            let mut is_prompt = join_all(unheard.iter().map(|it| self.is_prompt(it.holder.node))).await.into_iter();
-            late.extend(unheard.extract_if(.., |_| is_prompt.next() == Some(false)));
+        // be late with this too. Such a holder is waited for only if the others have too little.
+        let mut must_wait = !unheard.is_empty();
+        if must_wait && heard == SLOTS && self.last_survey().is_none_or(|survey| survey.undecided) {
+            let limit = self.coordinators.latency().pad(BRIEFLY);
+            let ask = |shard: Shard| async move { self.rpc.ask(shard.holder.node, &TakeInventory(shard), limit).await };
+            has_ended |= self.ask_each(&mut unheard, holdings, supernode, ask).await;
+            findings = compare(state, supernode, holdings);
+            must_wait = !unheard.is_empty()
+                && (findings.iter().any(Finding::is_out_of_reach)
+                    || summarize(state, supernode, holdings, &findings).is_short_of_fragments());
         }
-        if !unheard.is_empty() {
+        if must_wait {
             has_ended |= self.ask_holders(&mut unheard, holdings, supernode, INVENTORY_TIMEOUT).await;
             findings = compare(state, supernode, holdings);
-        }
-        let has_too_little = || {
-            findings.iter().any(Finding::is_out_of_reach)
-                || summarize(state, supernode, holdings, &findings).is_short_of_fragments()
-        };
-        if !late.is_empty() && has_too_little() {
-            has_ended |= self.ask_holders(&mut late, holdings, supernode, INVENTORY_TIMEOUT).await;
-            findings = compare(state, supernode, holdings);
-            unheard.extend(late);
         }
         // An owner that has yet to answer in this term is left to the next survey, which writers are waiting for.
         unheard.extend(owners.into_iter().filter(|owner| holdings[usize::from(owner.slot)].owner.is_some()));
@@ -117,8 +114,18 @@ impl Reconciler {
         supernode: &Supernode,
         timeout: Duration,
     ) -> bool {
+        self.ask_each(shards, holdings, supernode, |shard| self.inventory_of(shard, timeout)).await
+    }
+
+    async fn ask_each<F: Future<Output = Result<Inventory, Fault>>>(
+        &self,
+        shards: &mut Vec<Shard>,
+        holdings: &mut [Holdings; SLOTS],
+        supernode: &Supernode,
+        ask: impl Fn(Shard) -> F,
+    ) -> bool {
         let (had_joined, asked) = (self.chain.peers.who_has_joined(), std::mem::take(shards));
-        let answers = join_all(asked.iter().map(|shard| self.inventory_of(*shard, timeout))).await;
+        let answers = join_all(asked.iter().copied().map(ask)).await;
         let has_ended = answers.iter().any(|answer| matches!(answer, Err(Fault::Fenced)));
         for (&shard, answer) in asked.iter().zip(answers) {
             let slot = usize::from(shard.slot);
@@ -135,10 +142,6 @@ impl Reconciler {
             }
         }
         has_ended
-    }
-
-    async fn is_prompt(&self, node: NodeId) -> bool {
-        !self.rpc.is_avoided(node) && self.rpc.ask(node, &Ping, self.coordinators.latency().pad(LATE)).await.is_ok()
     }
 
     async fn inventory_of(&self, shard: Shard, timeout: Duration) -> Result<Inventory, Fault> {
