@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
-    detector::timeouts::{HEARTBEAT_AT_LEAST_EVERY, HEARTBEAT_EVERY},
+    detector::timeouts::{HEARTBEAT_AT_LEAST_EVERY, HEARTBEAT_EVERY, HEARTBEAT_SOON},
     map::{Map, Membership, NodeId},
     report::NodeReport,
 };
@@ -57,6 +57,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
     let is_introduced = probe.coordinator.is_some() || !governs;
     let answer = call(shared, &map, node, probe, TIMEOUT).await;
     let (newest, mut watch) = (shared.map(), shared.watch.lock());
+    let is_answered = answer.is_ok();
     let is_urgent = match answer {
         Ok(report) => {
             if version(&report) < map.version {
@@ -76,6 +77,7 @@ async fn heartbeat(shared: &Shared, node: NodeId, outdated: &Notify) -> Duration
     };
     match watch.is_idle() {
         _ if is_urgent => Duration::ZERO,
+        _ if is_answered && watch.detector.asks_again_soon(node, watch.now()) => HEARTBEAT_SOON,
         true => HEARTBEAT_AT_LEAST_EVERY,
         false => HEARTBEAT_EVERY,
     }

@@ -85,6 +85,8 @@ pub struct Detector {
     disks: BTreeMap<Holder, Disk>,
     /// The disks of nodes that may be about to be found starved, and so make poor stand-ins.
     late: BTreeSet<Holder>,
+    /// The longest that a heartbeat may take just now, without counting towards that.
+    allowed: Option<Duration>,
     /// The supernodes that wait for a disk which has been found stuck.
     stuck: BTreeSet<Prefix>,
     /// During a general stall, when the next disk may be found slow.

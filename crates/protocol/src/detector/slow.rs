@@ -73,6 +73,8 @@ pub struct Slowness {
     stuck: Vec<(Prefix, Holder)>,
     /// The disks whose nodes have just been late with a heartbeat.
     late: BTreeSet<Holder>,
+    /// The delay beyond which a heartbeat counts as that.
+    allowed: Duration,
     /// The number of terms that are not open.
     opening: usize,
 }
@@ -107,7 +109,7 @@ impl Detector {
             (self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat).max(2 * SLOW_FACTOR * usual_worst);
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
-        let mut slowness = Slowness::default();
+        let mut slowness = Slowness { allowed, ..Slowness::default() };
         for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
             let is_late = node.idle_delays.newest_first().take(LATEST_HEARTBEATS).any(|delay| delay > allowed);
             slowness.late.extend(is_late.then_some(holder));
@@ -154,8 +156,8 @@ impl Detector {
 
     /// Turns evidence into verdicts, at a limited rate. When many nodes seem slow at once, or one after another, or
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
-    pub fn review_slowness(&mut self, Slowness { mut disks, stuck, late, opening }: Slowness, now: Duration) {
-        self.late = late;
+    pub fn review_slowness(&mut self, Slowness { mut disks, stuck, late, allowed, opening }: Slowness, now: Duration) {
+        (self.late, self.allowed) = (late, Some(allowed));
         let (mut new, mut lately) = (BTreeSet::new(), BTreeSet::new());
         for (holder, disk) in &mut self.disks {
             let evidence = disks.get(holder);
@@ -188,6 +190,14 @@ impl Detector {
             disk.is_slow = verdict.is_some();
         }
         self.stuck = stuck.into_iter().filter(|(_, holder)| self.is_slow(*holder)).map(|(prefix, _)| prefix).collect();
+    }
+
+    /// Whether to send the node's next heartbeat without the usual pause. A starved node answers in a turn on its core, and
+    /// after that pause its next turn may be just about due. One that is asked again at once shows its whole wait.
+    pub fn asks_again_soon(&self, node: NodeId, now: Duration) -> bool {
+        let newest = self.nodes.get(&node).and_then(|it| it.idle_delays.newest_first().next());
+        newest.zip(self.allowed).is_some_and(|(delay, allowed)| delay > allowed / 2)
+            && !self.disks_of(node).any(|(_, disk)| disk.is_an_offender(now))
     }
 
     /// A node that misses all those whom it pings is asked to ping a few others, to tell this from a broken link.

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The coordinator's pause between a node's answer and its next heartbeat.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
+/// The pause after a late answer. It outlasts a starved node's turn on its core.
+pub const HEARTBEAT_SOON: Duration = Duration::from_millis(10);
 /// The pause in an idle grid. A heartbeat that has had no answer is also repeated at this interval.
 pub const HEARTBEAT_AT_LEAST_EVERY: Duration = Duration::from_millis(500);
 /// How often a node pings another that it is waiting for. Its silence is measured in steps of this.
