@@ -158,12 +158,14 @@ impl Detector {
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
     pub fn review_slowness(&mut self, Slowness { mut disks, stuck, late, allowed, opening }: Slowness, now: Duration) {
         (self.late, self.allowed) = (late, Some(allowed));
-        let (mut new, mut lately) = (BTreeSet::new(), BTreeSet::new());
+        let (mut new, mut lately, mut starved) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (holder, disk) in &mut self.disks {
             let evidence = disks.get(holder);
             disk.seems_slow_since = evidence.map(|_| disk.seems_slow_since.unwrap_or(now));
             // An offender that is slow again, or still, is no news.
             disk.is_slow = evidence.is_some() && (disk.is_slow || disk.is_an_offender(now));
+            let trouble = evidence.map(|it| it.trouble).max(disk.trouble.filter(|_| now < disk.probation_ends));
+            starved.extend((trouble == Some(Trouble::Starved)).then_some(holder.node));
             match evidence.zip(disk.seems_slow_since).filter(|_| !disk.is_slow) {
                 Some((evidence, since)) if now < since + evidence.must_last => _ = disks.remove(holder),
                 due => new.extend(due.map(|_| holder.node)),
@@ -171,7 +173,11 @@ impl Detector {
             lately.extend((new.contains(&holder.node) || now < disk.probation_ends).then_some(holder.node));
         }
         let (few, nodes) = (SLOTS - QUORUM, self.nodes.len());
-        let is_general = new.len() > few.max(nodes / 10) || lately.len() > (2 * few).max(nodes / 40) || opening > nodes;
+        // Nodes starve by the machine, so up to a tenth of them may do so together.
+        let is_general = new.len() > few.max(nodes / 10)
+            || lately.len() > (2 * few).max(nodes / 10)
+            || lately.difference(&starved).count() > (2 * few).max(nodes / 40)
+            || opening > nodes;
         if is_general && !new.is_empty() {
             crate::mark("a general stall");
             let has_turn = self.next_turn.take_if(|turn| *turn <= now).is_some();

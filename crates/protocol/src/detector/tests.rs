@@ -244,7 +244,6 @@ fn in_a_large_grid_a_few_witnesses_decide() {
 }
 
 #[test]
-#[ignore = "known issue: many nodes that starve at once count as a general stall"]
 fn a_tenth_of_the_nodes_that_starve_together_do_not_excuse_one_another() {
     assert_eq!(Grid::new(120).late(0..12, 600).run(2000).verdicts(), "SSSSSSSSSSSS....");
 }
