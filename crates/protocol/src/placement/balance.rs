@@ -37,8 +37,9 @@ const LEADS_TOO_MUCH: f64 = 1.2;
 const SPLIT_AT_METADATA_BYTES: u64 = 4 << 30;
 /// The most slots of one supernode that move at once. This leaves enough redundancy to replace a slow peer.
 const MOVING_PER_SUPERNODE: usize = 2;
-/// The most slots that move onto one disk at once. Few, so that the plan can still change when more nodes arrive.
-const MOVING_PER_DISK: usize = 8;
+/// The most slots that move onto one disk at once. Few, so that the plan can still change when more nodes arrive, and
+/// since a slot frees its old disk only once all of it has moved.
+const MOVING_PER_DISK: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
