@@ -624,7 +624,10 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
             && findings.iter().all(|finding| holds(finding, slot))
     });
     let pending = |finding: &Finding| {
-        let lacking = finding.owners.iter().filter(|owner| **owner == Possession::Lacks).count();
+        // A stand-in copies nothing from an absent owner that answers: that is sidelined, or about to have its slot back.
+        let is_left =
+            |slot: usize| finding.spread[slot].is_some_and(|(it, _)| Some(it) == supernode.slots[slot].absent_owner);
+        let lacking = (0..SLOTS).filter(|slot| finding.owners[*slot] == Possession::Lacks && !is_left(*slot)).count();
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
     let unheard = Vec::from_iter(short_of(DiskState::Readable, supernode, holdings));

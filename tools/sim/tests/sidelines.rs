@@ -74,6 +74,7 @@ fn a_sidelined_disk_keeps_its_fragments_and_they_count() {
     (0..10).for_each(|_| grid.wait(MINUTE));
     let status = grid.status();
     assert!(status.settled && status.health == Health::Healthy && status.margin.nodes == 3, "{status:?}");
+    assert_eq!(status.pending_bytes, 0);
     assert!(held > 0 && grid.bytes_of(&node[0], "container") == held);
     assert!(grid.map().slots().any(|slot| slot.absent_owner.is_some()), "its slot has been rebuilt");
     grid.destroy(&grid.peers()[1..4]);
