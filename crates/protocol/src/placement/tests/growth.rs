@@ -267,3 +267,23 @@ fn splits_alone_move_no_leader() {
     grid.work();
     assert_eq!(plan(&grid.map, &grid.health_view()).leaders, BTreeMap::new());
 }
+
+#[test]
+fn no_leader_is_planned_for_a_sidelined_disk_that_has_its_slots() {
+    let mut grid = Grid::new(alike(0..16));
+    let idle = grid.first().leading_slot().owner;
+    for prefix in Vec::from_iter(grid.map.supernodes.keys().copied()) {
+        let supernode = grid.map.supernodes.get_mut(&prefix).unwrap();
+        let others = (0..).zip(&supernode.slots).filter(|(_, slot)| slot.owner != idle);
+        supernode.leader = others.min_by_key(|(_, slot)| slot.owner).unwrap().0;
+    }
+    grid.work();
+    let is_to_lead = |grid: &Grid| {
+        let leaders = plan(&grid.map, &grid.health_view()).leaders;
+        leaders.iter().any(|(prefix, slot)| grid.map.supernodes[prefix].slots[usize::from(*slot)].owner == idle)
+    };
+    assert!(is_to_lead(&grid));
+    let sideline = Sideline { mount: Mount(0), since_ms: 0, back_through: Some(Prefix::ALL), is_starved: false };
+    grid.map.sidelined.insert(idle, sideline);
+    assert!(!is_to_lead(&grid));
+}
