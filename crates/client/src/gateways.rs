@@ -271,6 +271,11 @@ impl Gateways {
                 continue;
             }
             let mut info = timeout(LATE_HELLO, gateway.hello()).await;
+            // One that has just had a turn on its core is quick, and its news is old.
+            if info.is_ok() {
+                sleep(HEAD_START).await;
+                info = timeout(LATE_HELLO, gateway.hello()).await;
+            }
             if let (Err(_), Some(other)) = (&info, self.any_other()) {
                 info = timeout(LATE_CALL, other.hello()).await;
             }

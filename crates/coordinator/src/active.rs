@@ -332,6 +332,7 @@ impl Active {
             rebuild_in: Terms::rebuild_in(&map, &watch),
             outage: Outage::of(&map, &health_view, self.terms.has_old_copies()),
             down,
+            late: shared.watch.lock().detector.late_nodes(watch.now()),
             suspected: self.losses.suspected(),
             lacks_lists: Bulletin::lacks_lists(&map, &health_view),
             verdicts: shared.books.verdicts().map(|(number, _)| number),

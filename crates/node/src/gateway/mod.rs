@@ -288,7 +288,7 @@ impl BlockApi for Gateway {
         // A root request that bears an old epoch cannot be retried.
         self.router.map.await_news().await;
         let map = self.begin(0)?;
-        let starved = BTreeSet::from_iter(map.starved_nodes());
+        let starved = BTreeSet::from_iter(map.starved_nodes().chain(self.router.coordinators.bulletin().late));
         let slow_gateways = starved.iter().filter_map(|it| Some(map.nodes.get(it)?.info.gateway_endpoint.clone()));
         let (gateways, slow_gateways) = (map.some_gateways(self.host.random() as usize), slow_gateways.collect());
         let domain = self.grant.domain;

@@ -39,6 +39,8 @@ const SLOW_FACTOR: u32 = 4;
 const STUCK_FACTOR: u32 = 8;
 /// The files of a slot that its batches write to: a log and a container.
 const FILES_PER_SLOT: u32 = 2;
+/// Every heartbeat names them, and so does every greeting of a client.
+const MOST_LATE_NODES: usize = 32;
 /// So many heartbeats may add up to [`STARVED`].
 const LATEST_HEARTBEATS: usize = 5;
 
@@ -204,6 +206,16 @@ impl Detector {
         let newest = self.nodes.get(&node).and_then(|it| it.idle_delays.newest_first().next());
         newest.zip(self.allowed).is_some_and(|(delay, allowed)| delay > allowed / 2)
             && !self.disks_of(node).any(|(_, disk)| disk.is_an_offender(now))
+    }
+
+    /// The nodes that may be starved, with or without a verdict. One that has just been
+    /// found down may still answer its clients now and then.
+    pub fn late_nodes(&self, now: Duration) -> Vec<NodeId> {
+        let is_late = |(id, node): &(&NodeId, &Node)| match node.down_since {
+            Some(since) => now < since + LONG_PROBATION,
+            None => self.disks_of(**id).any(|(holder, _)| self.late.contains(holder)),
+        };
+        self.nodes.iter().filter(is_late).map(|(id, _)| *id).take(MOST_LATE_NODES).collect()
     }
 
     /// A node that misses all those whom it pings is asked to ping a few others, to tell this from a broken link.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     MAJORITY, QUORUM, SLOTS,
-    map::{Holder, Map, Membership, Supernode},
+    map::{Holder, Map, Membership, NodeId, Supernode},
     placement::{Ending, HealthView},
     region::Region,
 };
@@ -27,6 +27,8 @@ pub struct Bulletin {
     /// Changes whenever the coordinator's verdicts on the domains' usage do. `None` while it has none.
     pub verdicts: Option<u64>,
     pub crowding: Option<Crowding>,
+    /// Some nodes that have just been late with a heartbeat. Clients had better use other gateways.
+    pub late: Vec<NodeId>,
 }
 
 impl Bulletin {
