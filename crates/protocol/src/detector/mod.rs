@@ -45,7 +45,7 @@ use std::{
 
 use self::{
     meters::Samples,
-    slow::Disk,
+    slow::{Allowance, Disk},
     timeouts::{CUT_OFF, DISPUTED, HEARTBEAT_AT_LEAST_EVERY, LATE, SILENT},
 };
 pub use self::{
@@ -85,8 +85,7 @@ pub struct Detector {
     disks: BTreeMap<Holder, Disk>,
     /// The disks of nodes that may be about to be found starved, and so make poor stand-ins.
     late: BTreeSet<Holder>,
-    /// The longest that a heartbeat may take just now, without counting towards that.
-    allowed: Option<Duration>,
+    allowance: Option<Allowance>,
     /// The supernodes that wait for a disk which has been found stuck.
     stuck: BTreeSet<Prefix>,
     /// During a general stall, when the next disk may be found slow.

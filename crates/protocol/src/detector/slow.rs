@@ -75,10 +75,18 @@ pub struct Slowness {
     stuck: Vec<(Prefix, Holder)>,
     /// The disks whose nodes have just been late with a heartbeat.
     late: BTreeSet<Holder>,
-    /// The delay beyond which a heartbeat counts as that.
-    allowed: Duration,
+    allowance: Allowance,
     /// The number of terms that are not open.
     opening: usize,
+}
+
+/// How long a heartbeat may take just now.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Allowance {
+    /// Beyond this its node is asked again at once, and is no stand-in for a moment.
+    unnoticed: Duration,
+    /// Beyond this it counts towards a verdict.
+    allowed: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -107,14 +115,13 @@ impl Detector {
         let heartbeat = median(|_, node| node.idle_delays.mean());
         // The mean is slow to rise when all nodes turn late at once.
         let usual_worst = median(|_, node| node.idle_delays.max());
-        let allowed =
-            (self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat).max(2 * SLOW_FACTOR * usual_worst);
+        let allowed = self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat;
+        let [unnoticed, allowed] = [allowed / 4, allowed].map(|it| it.max(2 * SLOW_FACTOR * usual_worst));
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
-        let mut slowness = Slowness { allowed, ..Slowness::default() };
+        let mut slowness = Slowness { allowance: Allowance { unnoticed, allowed }, ..Slowness::default() };
         for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
-            let is_late = node.idle_delays.newest_first().take(LATEST_HEARTBEATS).any(|delay| delay > allowed);
-            slowness.late.extend(is_late.then_some(holder));
+            slowness.late.extend(was_late(node, unnoticed).then_some(holder));
             if is_starved(node, allowed, now) {
                 slowness.disks.insert(holder, Evidence { trouble: Trouble::Starved, must_last: Duration::ZERO });
                 continue;
@@ -158,8 +165,12 @@ impl Detector {
 
     /// Turns evidence into verdicts, at a limited rate. When many nodes seem slow at once, or one after another, or
     /// during a large failover, the cause is likely to be one that they share, and that stand-ins would share too.
-    pub fn review_slowness(&mut self, Slowness { mut disks, stuck, late, allowed, opening }: Slowness, now: Duration) {
-        (self.late, self.allowed) = (late, Some(allowed));
+    pub fn review_slowness(
+        &mut self,
+        Slowness { mut disks, stuck, late, allowance, opening }: Slowness,
+        now: Duration,
+    ) {
+        (self.late, self.allowance) = (late, Some(allowance));
         let (mut new, mut lately, mut starved) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (holder, disk) in &mut self.disks {
             let evidence = disks.get(holder);
@@ -204,16 +215,16 @@ impl Detector {
     /// after that pause its next turn may be just about due. One that is asked again at once shows its whole wait.
     pub fn asks_again_soon(&self, node: NodeId, now: Duration) -> bool {
         let newest = self.nodes.get(&node).and_then(|it| it.idle_delays.newest_first().next());
-        newest.zip(self.allowed).is_some_and(|(delay, allowed)| delay > allowed / 2)
+        newest.zip(self.allowance).is_some_and(|(delay, allowance)| delay > allowance.unnoticed)
             && !self.disks_of(node).any(|(_, disk)| disk.is_an_offender(now))
     }
 
     /// The nodes that may be starved, with or without a verdict. One that has just been
     /// found down may still answer its clients now and then.
     pub fn late_nodes(&self, now: Duration) -> Vec<NodeId> {
-        let is_late = |(id, node): &(&NodeId, &Node)| match node.down_since {
+        let is_late = |(_, node): &(&NodeId, &Node)| match node.down_since {
             Some(since) => now < since + LONG_PROBATION,
-            None => self.disks_of(**id).any(|(holder, _)| self.late.contains(holder)),
+            None => self.allowance.is_some_and(|it| was_late(node, it.allowed)),
         };
         self.nodes.iter().filter(is_late).map(|(id, _)| *id).take(MOST_LATE_NODES).collect()
     }
@@ -260,6 +271,10 @@ impl Detector {
     fn disks_where(&self, test: impl Fn(&Disk) -> bool) -> impl Iterator<Item = Holder> {
         self.disks.iter().filter(move |(_, disk)| test(disk)).map(|(holder, _)| *holder)
     }
+}
+
+fn was_late(node: &Node, beyond: Duration) -> bool {
+    node.idle_delays.newest_first().take(LATEST_HEARTBEATS).any(|delay| delay > beyond)
 }
 
 /// Whether the node's heartbeats are later than is `allowed`: most of them, or a few by far. No single one is enough, since
