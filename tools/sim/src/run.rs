@@ -453,7 +453,8 @@ async fn check_recovery(grid: &Arc<Grid>) -> Check {
 
 pub async fn collect_exactly(user: &User) -> Check {
     let roots = user.roots().await?;
-    let erases = user.grid.world.dice.chance(0.3);
+    let stripings = || user.grid.world.marks().get("striping at an idle time").copied();
+    let (erases, stripings_before) = (user.grid.world.dice.chance(0.3), stripings());
     user.carry_out(if erases { AdminCommand::Erase { audit: true } } else { AdminCommand::Collect { audit: true } })
         .await?;
     let status = user.wait_until_settled().await?;
@@ -462,6 +463,14 @@ pub async fn collect_exactly(user: &User) -> Check {
         return Err(format!("P3: after collection there are {} blocks, and roots reach {}", status.blocks, live.len()));
     }
     inspector::check_fragments(&user.grid, &live, 0)?;
+    // A settled grid may begin to stripe, and has the old files beside the new ones until that has ended.
+    let patience_seconds = if stripings() == stripings_before { 0 } else { 60 };
+    for _ in 0..patience_seconds {
+        if inspector::check_nothing_else(&user.grid, &live).is_ok() {
+            break;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
     inspector::check_nothing_else(&user.grid, &live)
 }
 
