@@ -28,7 +28,7 @@ use crate::{
     Node,
     budget::Budget,
     local_map::LocalMap,
-    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Store, Volume, Work},
+    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Store, Volume},
 };
 
 /// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
@@ -238,7 +238,7 @@ impl FragmentReader {
         let turns = if request.reach == Reach::Around { &self.restores } else { &self.small_reads };
         let _client = self.store.serve_a_client();
         let _turn = turns.take(request.waited).await?;
-        let read = self.store.in_turn(Work::Read, self.read(request, read_spans_for_a_client, None)).await?;
+        let read = self.read(request, read_spans_for_a_client, None).await?;
         Ok(FragmentsRead { has_a_queue: turns.has_a_queue(), ..read })
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A drive cannot be told to put one request first. But a commit never waits here, and little else is let through at a
 //! time. So a commit finds only a few pieces in the drive's queue, and those that follow them queue behind it. The arm goes
-//! round: a commit, clients' reads, and one piece of the flush or of the background work.
+//! round: a commit, and one piece of the flush or of the background work. Clients' reads have their own queue
+//! (`peer/read_turns.rs`), and take no turn here (journal 4222).
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,13 +19,10 @@ use super::Store;
 const CONTENDED_FOR: Duration = Duration::from_secs(1);
 /// A piece that takes longer is computing, or hangs on a bad sector. It goes on, and no longer keeps the others waiting.
 const LONGEST_TURN: Duration = Duration::from_millis(200);
-const READS_AT_ONCE: usize = 2;
 
 /// What a piece of work is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
-    /// A client waits for it.
-    Read,
     /// The journal's flush.
     Flush,
     /// Checkpoints, compaction, repair and scrubs.
@@ -34,23 +32,22 @@ pub enum Work {
 pub(super) struct Turns {
     /// The journal's last word. It has none before its first commit.
     pub is_hard_disk: AtomicBool,
-    reads: Semaphore,
-    others: Semaphore,
+    turn: Semaphore,
     /// Background work lines up here first, so that the flush gets every other turn however long that line is.
     background: Semaphore,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        let [reads, others, background] = [READS_AT_ONCE, 1, 1].map(Semaphore::new);
-        Self { is_hard_disk: AtomicBool::new(false), reads, others, background }
+        let [turn, background] = [1, 1].map(Semaphore::new);
+        Self { is_hard_disk: AtomicBool::new(false), turn, background }
     }
 }
 
 impl Turns {
     async fn take<T>(&self, work: Work, piece: impl Future<Output = T>) -> T {
         let place = if work == Work::Background { self.background.acquire().await.ok() } else { None };
-        let turn = if work == Work::Read { &self.reads } else { &self.others }.acquire().await;
+        let turn = self.turn.acquire().await;
         let hold = async {
             sleep(LONGEST_TURN).await;
             drop((turn, place));
@@ -99,9 +96,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_flush_passes_a_line_of_background_work_and_reads_wait_only_for_reads() {
-        let pieces = [Background, Background, Background, Flush, Read, Read, Read].map(|work| (work, 10));
-        assert_eq!(starts(&pieces).await, [0, 20, 30, 10, 0, 0, 10]);
+    async fn the_flush_passes_a_line_of_background_work() {
+        let pieces = [Background, Background, Background, Flush].map(|work| (work, 10));
+        assert_eq!(starts(&pieces).await, [0, 20, 30, 10]);
     }
 
     #[tokio::test(start_paused = true)]
