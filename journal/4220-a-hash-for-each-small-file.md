@@ -37,5 +37,8 @@ Plain, on ext4, in single runs, as shares of the bytes that a full restore recei
 
 Sealed documents went from 61, 62 and 62% to 0.6, 1.3 and 5.5%. The first night grows by 0.6% and 1.5%.
 
+A later night, in both directions, grows by 4.3% for documents and 5.1% for files. In `nightly-bytes` only mail has lists. In one pair of runs it grew by 7%, 3% with a secret and 3% with
+`--whole`, where two runs of one build differ by 2.4%. That is some 45 kB, of which the records explain 7. The rest was not traced; the leaf of the index is now fetched too.
+
 **Scattered files still miss the 3%,** and no hash can help: a file of 6 kB costs a leaf of 64, with its bases. Leaves of 16 KiB would still cost 3.5% and the
 catalog, for four times the blocks. A gateway could cut a file out of a plain leaf, but not out of a sealed one or a delta.

@@ -14,3 +14,6 @@ would merge and so rewrite again. There striping waits for 64 MiB of closed cont
 
 A scenario backs up every other second, and sees its containers striped. What striping then costs those backups on hard disks was not measured.
 It is deferrable work in the same budget as before.
+
+Two random runs found a "needless file" on a settled grid, which had just begun to stripe. No status can promise that striping will not begin, so that check now waits up to a
+minute, but only in a run where striping has begun since the collection.
