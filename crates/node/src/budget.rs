@@ -32,6 +32,8 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(250);
 /// Each recoding holds all 12 files of a container in memory, so a node has only these turns. Each is for work of at least
 /// this urgency, so that none waits only for work that rests far longer.
 const RECODINGS: [Urgency; 3] = [Urgency::Low, Urgency::Normal, Urgency::Awaited];
+/// A node has those turns once for so many disks. Small disks are filled one after another, and large ones all at once.
+const DISKS_PER_RECODING: usize = 6;
 
 pub struct Budget {
     map: watch::Receiver<Option<Arc<Map>>>,
@@ -53,9 +55,9 @@ impl Account {
 }
 
 impl Budget {
-    pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
+    pub fn new(map: watch::Receiver<Option<Arc<Map>>>, disks: usize) -> Self {
         let busy_until = Arc::new(Mutex::new(Instant::now()));
-        let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(1)));
+        let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(disks.div_ceil(DISKS_PER_RECODING).max(1))));
         Self { map, busy_until, account: Arc::new(Account::new()), scrub_account: Account::new(), recodings }
     }
 
@@ -156,7 +158,7 @@ mod tests {
 
     /// How long it takes, to the nearest tenth of a second, to do a second's worth of work.
     async fn tenths(urgency: Urgency, is_busy: bool) -> u64 {
-        let (budget, began) = (Budget::new(watch::channel(None).1), Instant::now());
+        let (budget, began) = (Budget::new(watch::channel(None).1, 1), Instant::now());
         for _ in 0..1000 {
             if is_busy {
                 budget.yield_to_clients();
@@ -180,10 +182,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_node_recodes_three_containers_at_most_and_lesser_work_never_has_all_the_turns() {
+    async fn a_small_node_recodes_three_containers_at_most_and_lesser_work_never_has_all_the_turns() {
         use Urgency::*;
         use futures::FutureExt;
-        let budget = Budget::new(watch::channel(None).1);
+        let budget = Budget::new(watch::channel(None).1, 1);
         budget.yield_to_clients();
         let turns =
             [Deferrable, Deferrable, High, Normal, Awaited, Awaited].map(|it| budget.turn_to_recode(it).now_or_never());
@@ -193,7 +195,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn r13_a_node_that_is_always_busy_and_repairing_scrubs_twelve_disks_of_20_tb_in_a_month() {
         const SAMPLE: u32 = 100_000;
-        let node = Budget::new(watch::channel(None).1);
+        let node = Budget::new(watch::channel(None).1, 1);
         let scrub = async |disk: Arc<Budget>| {
             for _ in 0..20_000_000 / SAMPLE {
                 disk.spend(1_000_000, Urgency::Low).await;

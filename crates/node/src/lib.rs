@@ -142,7 +142,7 @@ pub struct Node {
 impl Node {
     /// Recovers the disks that are there, and goes on looking for the others.
     pub async fn recover(config: NodeConfig, platform: Platform, drives: Vec<Arc<dyn Drive>>) -> io::Result<Arc<Self>> {
-        let node = Arc::new(Self::new(config, platform));
+        let node = Arc::new(Self::new(config, platform, drives.len()));
         node.mount_all(drives).await?;
         Ok(node)
     }
@@ -160,13 +160,13 @@ impl Node {
         self.host.spawn(self.quotas.clone().follow_verdicts(self.coordinators.clone()));
     }
 
-    fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
+    fn new(config: NodeConfig, Platform { host, network }: Platform, disks: usize) -> Self {
         let map = Arc::new(LocalMap::new(config.program.clone(), config.secret.clone()));
         let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
         let rpc = Arc::new(Rpc::new(Platform { host: host.clone(), network }, map.clone(), coordinators.clone()));
         Self {
             block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
-            budget: Arc::new(Budget::new(map.subscribe())),
+            budget: Arc::new(Budget::new(map.subscribe(), disks)),
             peers: RwLock::default(),
             absent_disks: Mutex::default(),
             refused_grids: Mutex::default(),

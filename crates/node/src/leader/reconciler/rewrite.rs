@@ -130,10 +130,14 @@ impl Reconciler {
         let row_bytes = recodings.iter().map(new_share).sum();
         let rows = std::array::from_fn(|_| Vec::with_capacity(row_bytes));
         let mut new = NewContainer { id: into, copied_length, rows, moves };
-        for step in stripes(recodings, self.limits.stripe_length()) {
-            let (blocks, step) = (self.read(state, step, urgency).await?, step.to_vec());
+        // Each step costs each source a seek, which takes as long as reading a piece.
+        let stripes_in_a_step = 2 * self.limits.piece_bytes / self.limits.stripe_length();
+        for step in stripes(recodings, self.limits.stripe_length()).chunks(stripes_in_a_step) {
+            let blocks = self.read(state, &step.concat(), urgency).await?;
+            let step = Vec::from_iter(step.iter().map(|stripe| stripe.to_vec()));
             let add = move || {
-                new.add(&step, &blocks);
+                let mut blocks = blocks.into_iter();
+                step.iter().for_each(|stripe| new.add(stripe, &Vec::from_iter(blocks.by_ref().take(stripe.len()))));
                 new
             };
             new = self.host.compute_bulk(add).await;
