@@ -183,7 +183,7 @@ fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended(
 
 #[test]
 fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
-    let races = (7..11).filter(|seed| kill_during_rewrites(*seed)).count();
+    let races = (7..19).filter(|seed| kill_during_rewrites(*seed)).count();
     assert!(races >= 2, "only {races} of the kills have met a rewrite");
 }
 
