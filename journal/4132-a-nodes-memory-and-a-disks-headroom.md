@@ -33,3 +33,8 @@ thirty-second more, at most 256 MiB. A disk's `--capacity` need not, since compa
 ## Verifying in pieces
 
 A scrub, or the check after a restart, read a file of 7 MB in one turn, which put 55 ms in front of a commit. A busy hard disk now reads 2 MiB a turn. The gain was not measured.
+
+## Critical repairs on a full grid
+
+`r13_other_repairs_leave_room…` then failed with 2 of 8 seeds. A container with nine fragments gave all three of its stand-ins a copy at once, if each had room for one. Four such containers
+so took the room that the last one needed. A stand-in with room for fewer than eight containers now waits, unless it has the most room. The test passed with 15 of 15 seeds.

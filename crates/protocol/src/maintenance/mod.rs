@@ -36,6 +36,8 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// So many of a survey's rewrites go ahead of ordinary repairs while backups are about to fill a disk.
 const REWRITES_AHEAD: usize = 2;
+/// A disk with room for fewer containers than this may be asked for all of it at once, by as many leaders.
+const SCARCE_CONTAINERS: u64 = 8;
 
 /// How much of the budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -345,7 +347,7 @@ impl TaskPlanner<'_> {
     }
 
     /// The reserve is for one fragment to spare, and other containers need that too. So of the `slots` that lack the
-    /// container, only the one with the most room may take more than an ordinary repair could.
+    /// container, those that are short of room wait, but for the one with the most.
     fn spare_the_reserves(&self, finding: &Finding, slots: &mut Vec<u8>) {
         let room = |slot: &u8| {
             let owner = self.holdings[usize::from(*slot)].answering()?;
@@ -355,7 +357,9 @@ impl TaskPlanner<'_> {
             is_new.then_some(owner.room.repair).zip(Some(owner.room.growth))
         };
         let roomiest = slots.iter().filter_map(|slot| Some((room(slot)?, *slot))).max().map(|(_, slot)| slot);
-        let is_short = |slot: &u8| room(slot).is_some_and(|(room, _)| room < finding.container.length.into());
+        let is_short = |slot: &u8| {
+            room(slot).is_some_and(|(room, _)| room < SCARCE_CONTAINERS * u64::from(finding.container.length))
+        };
         slots.retain(|slot| Some(*slot) == roomiest || !is_short(slot));
     }
 
