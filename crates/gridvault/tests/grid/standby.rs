@@ -157,8 +157,10 @@ fn the_night_goes_on_at_the_standby_when_the_first_site_dies_in_it_and_both_end_
 
     first.up_again();
     first.shell(step(3)).succeeds();
-    let done = |grid| BTreeSet::from_iter(jobs(grid).into_iter().filter(|job| job[3].contains("done")));
-    assert_eq!((done(&first).len(), done(&first)), (19, done(&second)));
+    // No sync has yet told the standby of the controls' last night.
+    let has_turned = |job: &[String; 5]| job[3].contains("done") && !job[0].contains("control");
+    let done = |grid| BTreeSet::from_iter(jobs(grid).into_iter().filter(has_turned));
+    assert_eq!((done(&first).len(), done(&first)), (13, done(&second)));
     each(everybody(), |tenant| assert_restores(&first, tenant, ""));
     each(tenants, |tenant| {
         change(&first, tenant, 3);
