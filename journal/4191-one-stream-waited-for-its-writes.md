@@ -27,3 +27,31 @@ A pipe keeps its 128 MiB. A window of six waves for everybody was as fast, but t
 
 **A later night** was bound by the chunker's turns: each of 1,024 jobs had to wake a thread before the next could have its turn. A thread now takes the turns of
 all jobs that have guessed their cuts. That gave 2,920 MB/s against 2,635, and 1,900 for 9d180e52. The runs without it differ by a fifth, so the gain is uncertain.
+
+## A later night waited for its own task
+
+Only 2.5 cores were busy, and ten jobs in place of six gained nothing. The put's task began each job, and while it worked on a batch all of them ended. But a
+later night frees nearly all its data, so what is scanned ahead takes no memory. A thread now goes on to the next portion by itself, for as long as the
+*data* of the jobs has room. Medians (and ranges) of three runs by turns:
+
+| Jobs ahead | MB/s | CPU s/GB | MiB |
+|---|--:|--:|--:|
+| 9d180e52 | 1,656 (1,506 to 1,785) | 1.49 | 84 |
+| 6, as before | 2,339 (2,203 to 2,573) | 1.32 | 97 |
+| **36** | 3,122 (2,725 to 3,169) | 1.26 | 113 |
+| 72 | 2,738 (2,584 to 3,016) | 1.32 | 122 |
+
+## A pipe's memory
+
+A test holds a pipe to 128 MiB. It took 107 and 120 there, and with a faster source up to 133, also before these changes. About 25 MiB are the program's own
+pages. The pool of buffers is fullest at the start, the heap later, and both kept their peaks.
+
+| Four runs with the faster source | MiB |
+|---|--:|
+| Before | 118 to 126 |
+| Four spare buffers, not 64 | 110 to 115 |
+| No shortcuts to leaders | 114 to 116 |
+| No huge pages; three jobs; 12 MiB for compressed blocks | 115 to 122; 116 to 125; 121 to 129 |
+| **Five spare buffers, and 256 KiB of each write encoded ahead** (eight runs) | 112 to 125 |
+
+With four spare buffers a later night from a pipe took 0.07 s/GB more, and with six nothing.

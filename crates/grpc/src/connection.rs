@@ -36,6 +36,8 @@ const FRAME_BYTES: u32 = 512 << 10;
 /// The flow-control window fits a whole reply, so that a slow caller does not keep the gateway's memory in use.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// How much of each write is encoded before the socket has room for it.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// How long to try one address of a host name before also trying the next.
 const HEAD_START: Duration = Duration::from_millis(250);
 
@@ -80,6 +82,7 @@ impl Connection {
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_send_buf_size(SEND_BUFFER_BYTES)
             // An error's message is a header, and may quote a long key.
             .max_header_list_size(256 << 10)
             .handshake(TokioIo::new(Corked::new(socket)))

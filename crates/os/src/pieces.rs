@@ -12,7 +12,8 @@ use crate::UncachedFile;
 const BUFFER_BYTES: usize = 2 << 20;
 /// The first piece is small. Most small streams end within it, and so need no pooled buffer.
 const FIRST_PIECE_BYTES: usize = 512 << 10;
-const MAX_SPARE: usize = 64;
+/// More would only add to a backup's peak: it has the most buffers at its start, and the most compressed blocks later.
+const MAX_SPARE: usize = 5;
 
 /// The pool of free buffers. It is a stack, since the most recently used buffer may still be in a CPU cache.
 static SPARE: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
