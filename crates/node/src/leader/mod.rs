@@ -31,6 +31,7 @@ mod leaders;
 mod level;
 mod peers;
 mod pins;
+mod popular;
 mod queue;
 mod reach;
 mod reconciler;
@@ -92,6 +93,7 @@ pub struct Leader {
     reach: Arc<Reach>,
     /// Asks the disks whether they still work, for the writers that rely on stored blocks.
     holders_check: SharedCheck,
+    popular_blocks: popular::PopularBlocks,
     /// Dates roots and checks locks by the peers' clocks.
     clock: Clock,
     /// What the coordinator was last told of the domains' usage.
@@ -131,6 +133,7 @@ impl Leader {
             collector: Arc::new(collector),
             reach,
             holders_check: SharedCheck::default(),
+            popular_blocks: Default::default(),
             clock,
             told: Mutex::default(),
             contents: Mutex::default(),

@@ -228,7 +228,9 @@ impl Leader {
         let mut entries: Vec<_> = request.addresses.iter().map(|it| state.entry(request.domain, it)).collect();
         entries.truncate(how_many_fit(entries.iter().map(|entry| entry.map_or(0, |it| it.shape.children.into()))));
         let pointers = pointers_among(&request.addresses, &entries);
-        let children = within(DISK_TIMEOUT, "the leader's disk", self.chain.children(&pointers)).await??;
+        let read = |unknown: Vec<Address>| async move { self.chain.children(&unknown).await };
+        let children =
+            within(DISK_TIMEOUT, "the leader's disk", self.popular_blocks.children(&pointers, read)).await??;
         if children.contains(&None) {
             return Err(Fault::NotNow("a block was collected while it was being located".into()));
         }
