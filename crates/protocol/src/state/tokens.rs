@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use gridvault_api::{DEFAULT_DOMAIN, Error, Grant, Issued, NewToken, Result, Role, Serial};
 use gridvault_block::{Address, Domain};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::filtered;
@@ -19,8 +19,21 @@ pub const ADMIN_ADDRESS: Address = Address([0; 32]);
 const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredTokens")]
 pub struct Tokens {
     /// The latest token with each name, and the id of the request that created it.
+    named: OrdMap<String, (u64, Issued)>,
+    domains: OrdMap<String, Domain>,
+    last: Serial,
+    /// These two follow from the others. A new leader replays every issue in its log, so none may scan the table.
+    #[serde(skip)]
+    prefix_bytes: usize,
+    #[serde(skip)]
+    domain_numbers: OrdSet<Domain>,
+}
+
+#[derive(Deserialize)]
+struct StoredTokens {
     #[serde(deserialize_with = "super::read_map")]
     named: OrdMap<String, (u64, Issued)>,
     #[serde(deserialize_with = "super::read_map")]
@@ -28,12 +41,20 @@ pub struct Tokens {
     last: Serial,
 }
 
+impl From<StoredTokens> for Tokens {
+    fn from(StoredTokens { named, domains, last }: StoredTokens) -> Self {
+        let prefix_bytes = named.values().map(|(_, issued)| issued.grant.prefix.len()).sum();
+        let domain_numbers = domains.values().copied().collect();
+        Self { named, domains, last, prefix_bytes, domain_numbers }
+    }
+}
+
 impl Default for Tokens {
     fn default() -> Self {
         let founder = Issued { grant: Grant::founder(), domain: None, created_ms: 0, revoked: false };
         let last = founder.grant.serial;
         let domains = OrdMap::unit(DEFAULT_DOMAIN.into(), Domain::SHARED);
-        Self { named: OrdMap::unit(founder.grant.name.clone(), (0, founder)), domains, last }
+        StoredTokens { named: OrdMap::unit(founder.grant.name.clone(), (0, founder)), domains, last }.into()
     }
 }
 
@@ -62,7 +83,7 @@ impl Tokens {
 
     /// The approximate memory that the tokens and the names of the domains take.
     fn bytes(&self) -> usize {
-        self.all().map(|issued| 256 + issued.grant.prefix.len()).sum::<usize>() + 128 * self.domains.len()
+        256 * self.named.len() + self.prefix_bytes + 128 * self.domains.len()
     }
 
     /// The refusal of a token for which there is no room.
@@ -116,18 +137,21 @@ impl Tokens {
         self.last = self.next_serials().take_while(|serial| revoked.contains(serial)).last().unwrap_or(self.last);
         self.named = filtered(&self.named, |_, (_, issued)| !revoked.contains(&issued.grant.serial));
         let idle: BTreeSet<_> = self.idle_domains(&revoked).into_iter().filter(|it| domains.contains(it)).collect();
-        self.domains = filtered(&self.domains, |_, domain| !idle.contains(domain));
+        let domains = filtered(&self.domains, |_, domain| !idle.contains(domain));
+        *self = StoredTokens { named: self.named.clone(), domains, last: self.last }.into();
     }
 
     /// Gives a domain its name, unless either is taken.
     pub(super) fn name(&mut self, name: &str, domain: Domain) -> Result<()> {
-        if let Some((other, _)) = self.domains().find(|it| (it.0 == name) != (it.1 == domain)) {
+        let is_new = !self.domains.contains_key(name) && !self.domain_numbers.contains(&domain);
+        if !is_new && let Some((other, _)) = self.domains().find(|it| (it.0 == name) != (it.1 == domain)) {
             return Err(Error::Invalid(format!("the domain {other} has that name or that number")));
         }
         if self.bytes() > MAX_BYTES {
             return Err(Self::full());
         }
         self.domains.insert(name.into(), domain);
+        self.domain_numbers.insert(domain);
         Ok(())
     }
 
@@ -150,12 +174,13 @@ impl Tokens {
         if !self.has_room_for(new, revoked.is_some()) {
             return Err(Self::full());
         }
-        let is_free = |serial: &Serial| self.domains.values().all(|domain| domain.0 != serial.0);
+        let is_free = |serial: &Serial| !self.domain_numbers.contains(&Domain(serial.0));
         let Serial(serial) =
             self.next_serials().find(is_free).ok_or(Error::Invalid("no more tokens can be made".into()))?;
         self.last = Serial(serial);
         let number = number.filter(|number| is_free(&Serial(number.0))).unwrap_or(Domain(serial));
         let domain = new.domain.clone().map(|name| *self.domains.entry(name).or_insert(number));
+        self.domain_numbers.extend(domain);
         let grant = Grant {
             serial: self.last,
             name: new.name.clone(),
@@ -166,7 +191,8 @@ impl Tokens {
             room_bytes: new.room_bytes.or((new.role != Role::Admin).then_some(NewToken::SMALL_ROOM_BYTES)),
         };
         let issued = Issued { grant: grant.clone(), domain: new.domain.clone(), created_ms, revoked: false };
-        self.named.insert(new.name.clone(), (new.request, issued));
+        let replaced = self.named.insert(new.name.clone(), (new.request, issued));
+        self.prefix_bytes = self.prefix_bytes + new.prefix.len() - replaced.map_or(0, |(_, it)| it.grant.prefix.len());
         Ok(grant)
     }
 }
@@ -174,6 +200,38 @@ impl Tokens {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_that_is_read_back_is_the_same_after_any_changes() {
+        let (mut tokens, mut dice) = (Tokens::default(), 1u64);
+        let mut below = |bound: u64| {
+            dice = dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (dice >> 33) % bound
+        };
+        for request in 0..2000 {
+            let (name, domain) = (below(30).to_string(), below(20).to_string());
+            let (bearer, number) = (tokens.named(&name).map(|it| it.grant.serial), Domain(below(2000) as u32));
+            match below(5) {
+                0 => tokens.free(bearer.as_slice(), &Vec::from_iter(tokens.domains().map(|it| it.1))),
+                1 => drop(tokens.name(&domain, number)),
+                kind => {
+                    let (prefix, domain) = ("p".repeat(below(9) as usize), (kind > 2).then_some(domain));
+                    let new = NewToken {
+                        request,
+                        name,
+                        role: Role::Append,
+                        prefix,
+                        domain,
+                        longest_lock: None,
+                        room_bytes: None,
+                    };
+                    tokens.issue(&new, bearer, 1, Some(number)).unwrap();
+                }
+            }
+            assert_eq!(postcard::from_bytes::<Tokens>(&postcard::to_stdvec(&tokens).unwrap()).unwrap(), tokens);
+            assert_eq!(tokens.domain_numbers.len(), tokens.domains.len());
+        }
+    }
 
     #[test]
     fn tokens_cannot_be_made_without_end_but_a_revoked_one_can_be_replaced() {
