@@ -25,6 +25,8 @@ use super::{Store, Volume};
 const TEST_WRITE: [u8; 1024] = [0; _];
 /// See [`Store::watched`].
 const CHECK_EVERY: Duration = Duration::from_secs(5);
+/// A commit waits behind no more reads than a disk has threads. Any others have come from a cache, and excuse nothing.
+const MOST_READS_AHEAD: u64 = 16;
 
 pub(super) struct Timer {
     meter: Mutex<DiskMeter>,
@@ -110,9 +112,12 @@ impl Store {
         &self,
         job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
-        let (began, before) = (Instant::now(), self.volume.work());
+        let (began, before, reads_before) = (Instant::now(), self.volume.work(), self.volume.reads_done.load(Relaxed));
         let outcome = self.run(job).await?;
-        self.timer.meter.lock().note_commit(began.elapsed(), self.volume.work() - before, self.timer.started.elapsed());
+        // A read takes a hard disk's arm about as long as a sync. Uncounted, a crowd of them would get the disk called slow.
+        let reads = if self.is_hard_disk() { self.volume.reads_done.load(Relaxed) - reads_before } else { 0 };
+        let work = self.volume.work() - before + reads.min(MOST_READS_AHEAD);
+        self.timer.meter.lock().note_commit(began.elapsed(), work, self.timer.started.elapsed());
         Ok(outcome)
     }
 

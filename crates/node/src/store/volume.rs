@@ -73,6 +73,8 @@ pub struct Volume {
     reserved_bytes: AtomicU64,
     /// The bytes that have been written, with each sync counted as [`SYNC_BYTES`] more.
     work_bytes: AtomicU64,
+    /// The reads that have been answered.
+    pub(super) reads_done: AtomicU64,
     read_counts: Mutex<ReadCounts>,
     /// See [`Self::has_answered_reads`].
     pub(super) has_answered_reads: AtomicBool,
@@ -144,6 +146,7 @@ impl Volume {
             setting_aside: Mutex::default(),
             reserved_bytes,
             work_bytes,
+            reads_done: AtomicU64::new(0),
             read_counts: Mutex::default(),
             has_answered_reads: AtomicBool::new(true),
             life: Mutex::new(Life::Serving),
@@ -370,6 +373,7 @@ impl Volume {
         let note =
             |error: &io::Error| self.read_counts.lock().errors += u64::from(error.kind() != io::ErrorKind::NotFound);
         let mut bytes = self.files.read(&name.to_string(), offset, length).inspect_err(note)?;
+        self.reads_done.fetch_add(1, Relaxed);
         if let Some(tail) = tail {
             let filled = bytes.len();
             bytes.resize(length.min(filled + tail.length), 0);
@@ -479,6 +483,7 @@ impl Volume {
         let tails = if self.has_tails() { Vec::from_iter(files.iter().map(tail)) } else { Vec::new() };
         let requests = self.files.read_scattered(files, reach) as u64;
         self.counters.reads.fetch_add(requests, Relaxed);
+        self.reads_done.fetch_add(requests, Relaxed);
         self.read_counts.lock().requests += requests;
         for ((_, stretches), tail) in files.iter_mut().zip(tails) {
             for Stretch { offset, buffer, outcome } in stretches {

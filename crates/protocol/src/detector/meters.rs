@@ -88,7 +88,8 @@ impl Link {
     }
 }
 
-/// Measures a disk by the `work` that it has completed: a running count of its syncs and of the MiB written.
+/// Measures a disk by the `work` that it has completed: a running count of its syncs and of the MiB written. On a
+/// hard disk, the reads during a commit count too.
 ///
 /// A commit's time is divided by all the work that the disk did meanwhile, for whomever. That gives the service time,
 /// which stays the same however long the queue is.
