@@ -37,3 +37,28 @@ A real kernel would keep such pages in its cache, and the emulation has none.
 | Begin a crowd's walks later | Large trees wait 4 s already, and they are most of the reads. |
 
 Rounds of collection do not use it: they read each block once.
+
+**Its gain is not proven.** In the next run at full size, 20 disks were called slow where 38 had been, but much else had changed. Single disks were still kept busy by reads of
+checkpoints, in the first seconds and when a round began. So the inference above is at best a part of the cause.
+
+## Tokens took quadratic time
+
+**Problem.** After the restart of the second run at full size, one supernode took no writes for 45 s, while a thread of its leader ran `Tokens::issue`. That supernode keeps the tokens, and its
+leader was replaying 50,000 issues. Each summed the size of the whole table, and searched all 25,000 domains for a free number. It failed every roll call meanwhile, so the grid bore 5 to
+10 MB/s a disk. Each of its failovers would do the same, until a checkpoint. It is also why making the tokens took 107 and 143 s.
+
+The table now keeps the sum of its prefixes and the set of its domains' numbers. Both are rebuilt when it is read, so no format changes, and no answer does.
+
+## A disk's own reads got it called slow
+
+**Problem.** At full size the coordinator sidelined a sound disk about every ten seconds, which is as often as it may. Their typical commit was 75 to 135 ms. Four such verdicts came within
+two seconds of the start of a round. The detector divides a commit's time by the syncs and MiB that the disk did meanwhile, so that a queue does not count. It left out reads, and a disk's 16 threads can put 130 ms of
+them ahead of each sync. With 48 disks no disk has such a queue for long. With 1,008, some disk always has.
+
+| Option | Verdict |
+|---|---|
+| **On a hard disk, each read that ends during a commit counts as work, up to 16** | Chosen. The bound keeps reads from a cache from hiding a slow disk for good. |
+| Count reads wherever work is counted | A disk whose writes hang would not be found stalled while it answers reads. |
+| Have all reads take turns with the commits | It was tried for clients' reads, and crowds of restores failed. |
+
+The cost: while a crowd reads a hard disk, it must be up to 17 times as slow to be found by its commits. No scenario of the simulator shows the fault, so this change has no test of its own.
