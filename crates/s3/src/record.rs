@@ -52,3 +52,36 @@ pub fn modified(root: &Root) -> Timestamp {
 pub fn milliseconds(time: &Timestamp) -> u64 {
     (OffsetDateTime::from(time.clone()).unix_timestamp_nanos() / 1_000_000).try_into().unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use gridvault_golden::Golden;
+
+    use super::*;
+    use crate::{
+        bucket::{Closing, Deleted, Settings},
+        multipart::{
+            fate::{Claimed, State},
+            parts::Part,
+        },
+        object::description::{Annotation, Description},
+    };
+
+    /// Endpoints of two releases read each other's records, so those are part of the level.
+    #[test]
+    fn r26_golden_records() {
+        fn add<R: Record>(golden: &mut Golden) {
+            golden.add::<R>(&format!("A record {}", R::MAGIC.escape_ascii()));
+        }
+        let mut golden = Golden::default();
+        add::<Description>(&mut golden);
+        add::<Annotation>(&mut golden);
+        add::<Settings>(&mut golden);
+        add::<Closing>(&mut golden);
+        add::<Deleted>(&mut golden);
+        add::<Part>(&mut golden);
+        add::<State>(&mut golden);
+        add::<Claimed>(&mut golden);
+        golden.check("s3");
+    }
+}

@@ -11,6 +11,8 @@
 pub mod access;
 pub mod control;
 mod encoding;
+#[cfg(test)]
+mod golden;
 pub mod jobs;
 pub mod leader;
 pub mod levels;

@@ -24,14 +24,19 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
 
 /// Implements [`Request`] for each line of the form `kind: Request => Reply, on Lane;`, which may end in `, since LEVEL;`.
 macro_rules! requests {
-    ($($kind:literal: $request:ty => $reply:ty, on $lane:ident $(, since $level:expr)?;)*) => {$(
-        impl $crate::Request for $request {
+    ($($kind:literal: $request:ty => $reply:ty, on $lane:ident $(, since $level:expr)?;)*) => {
+        $(impl $crate::Request for $request {
             const KIND: u8 = $kind;
             const LANE: gridvault_platform::Lane = gridvault_platform::Lane::$lane;
             $(const LEVEL: gridvault_api::Level = $level;)?
             type Reply = $reply;
+        })*
+
+        #[cfg(test)]
+        pub(crate) fn add_all(golden: &mut gridvault_golden::Golden) {
+            $($crate::golden::add::<$request>(golden);)*
         }
-    )*};
+    };
 }
 pub(crate) use requests;
 

@@ -228,13 +228,10 @@ impl Plan {
     }
 
     pub fn of_upgrades(seed: u64) -> Self {
-        let (mut plan, dice) = (Self::of(seed), Dice::new(seed ^ 0x1e_7e15));
+        let mut plan = Self::of(seed);
         // The second grid has only one release.
         plan.themes.retain(|theme| *theme != Theme::FullDisks);
         plan.themes.push(Theme::Upgrades);
-        let share = plan.faults.len().div_ceil(3).max(1);
-        plan.faults.extend(vec![Fault::Roll; share]);
-        plan.faults.extend(vec![Fault::FinishUpgrade; if dice.chance(0.7) { share } else { 0 }]);
         plan
     }
 

@@ -246,6 +246,10 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
         let nemesis = nemesis.clone();
         tasks.spawn(async move { nemesis.delay_handovers().await });
     }
+    if plan.has(Theme::Upgrades) {
+        let (nemesis, time) = (nemesis.clone(), plan.random_run);
+        tasks.spawn(async move { nemesis.upgrade_within(time).await });
+    }
     if plan.has(Theme::Attrition) {
         let nemesis = nemesis.clone();
         tasks.spawn(async move { nemesis.watch_margin().await });

@@ -9,6 +9,8 @@ mod ballast;
 mod distrust;
 mod edit;
 mod generation;
+#[cfg(test)]
+mod golden;
 mod identity;
 mod journal;
 mod life;

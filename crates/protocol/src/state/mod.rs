@@ -12,6 +12,8 @@
 mod audit_events;
 mod collection;
 mod entry;
+#[cfg(test)]
+mod golden;
 mod hints;
 mod index;
 mod jobs;

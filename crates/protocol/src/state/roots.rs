@@ -87,7 +87,7 @@ pub struct Roots {
     #[serde(skip)]
     deleted_copies: Tombstones,
     #[serde(skip)]
-    deleted_originals: Tombstones,
+    pub(crate) deleted_originals: Tombstones,
     #[serde(skip)]
     pub(crate) usage: Tally,
     /// For each domain, the sum of a hash of each live version. A sync looks only at the domains in which this has changed.

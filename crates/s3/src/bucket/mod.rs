@@ -67,7 +67,7 @@ impl Record for Settings {
 
 /// The record of a bucket that somebody has begun to delete. The bucket exists as before.
 #[derive(Serialize, Deserialize)]
-struct Closing(Settings);
+pub struct Closing(Settings);
 
 impl Record for Closing {
     const MAGIC: &[u8; 4] = b"gvx\x01";
@@ -75,7 +75,7 @@ impl Record for Closing {
 
 /// What a bucket with versioning leaves behind. The bucket does not exist, whatever keys there are.
 #[derive(Serialize, Deserialize)]
-struct Deleted(Settings);
+pub struct Deleted(Settings);
 
 impl Record for Deleted {
     const MAGIC: &[u8; 4] = b"gvd\x01";

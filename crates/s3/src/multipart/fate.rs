@@ -49,7 +49,7 @@ impl Record for State {
 
 /// The first format of a record with a claim. One without is a bare [`Upload`]. Both are only read.
 #[derive(Serialize, Deserialize)]
-struct Claimed {
+pub struct Claimed {
     upload: Upload<FirstDescription>,
     owner: Serial,
     request: RequestName,

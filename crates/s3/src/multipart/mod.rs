@@ -1,7 +1,7 @@
 //! Multipart uploads. An upload and each of its parts are roots in the grid, so any endpoint can continue an upload.
 
 pub mod complete;
-mod fate;
+pub mod fate;
 pub mod listing;
 pub mod parts;
 pub mod sweep;

@@ -19,9 +19,6 @@ pub enum Fault {
     FullDisk,
     AddNodes,
     Drain,
-    /// Some machines get the next release, or the one before it again.
-    Roll,
-    FinishUpgrade,
     Harm(Harm),
     /// An ambush at one of the [`super::growth_steps`].
     AmbushGrowth,

@@ -129,8 +129,6 @@ impl Nemesis {
                     grid.add_node();
                 }
             }
-            Fault::Roll => self.roll_some().await,
-            Fault::FinishUpgrade => self.finish_upgrade().await,
             Fault::Drain => return self.drain().await,
             Fault::Harm(harm) => self.harm(harm).await,
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use gridvault_api::{AdminCommand, Level};
 use tokio::time::{sleep, timeout};
 
@@ -11,13 +12,27 @@ use crate::{Check, user::User};
 const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::TRIAL };
 
 impl Nemesis {
-    pub(super) async fn roll_some(&self) {
-        let (dice, is_new) = (self.dice(), self.dice().chance(0.65));
-        self.roll(dice.several(dice.scale(1..=16) as usize, self.grid.machines()), is_new).await;
+    /// Rolls some machines either way, again and again. Most runs also try to finish, from some moment on.
+    pub async fn upgrade_within(&self, time: Duration) {
+        let dice = self.dice();
+        let rolling = async {
+            loop {
+                let is_new = dice.chance(if self.grid.releases.lock().is_finishing { 0.5 } else { 0.7 });
+                self.roll(dice.several(dice.scale(1..=12) as usize, self.grid.machines()), is_new).await;
+                sleep(dice.millis(1_000..=12_000)).await;
+            }
+        };
+        let finishing = async {
+            sleep(time.mul_f64(dice.within(0.0..0.7))).await;
+            if dice.chance(0.75) {
+                self.finish_upgrade().await;
+            }
+        };
+        join(self.spent.run_until_cancelled(rolling), finishing).await;
     }
 
     /// Rolls all machines forward, and then keeps trying to finish, whatever has been rolled back meanwhile.
-    pub(super) async fn finish_upgrade(&self) {
+    async fn finish_upgrade(&self) {
         self.grid.releases.lock().is_finishing = true;
         let finishing = async {
             loop {

@@ -44,6 +44,8 @@ use tokio::{
     time::Instant,
 };
 
+#[cfg(test)]
+pub(super) use self::segment::Entry;
 pub use self::segment::{Unreplayed, has_unread_part, recall, replay, secure};
 use self::{
     overflow::Overflow,

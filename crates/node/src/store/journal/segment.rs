@@ -27,7 +27,7 @@ const FILES_FLUSHED_TOGETHER: usize = 32;
 
 /// One frame of the journal.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Entry {
+pub(in crate::store) enum Entry {
     Edit(Edit),
     Bypassed(Bypassed),
     /// Ends a group: all the commits that shared a sync. A group without its end is ignored.
