@@ -91,6 +91,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 3401 [Old formats leave the disks by a checkpoint, and not at the mount](3401-old-formats-leave-by-a-checkpoint.md)
 - 4250 [A grid has one level, and writes nothing else](4250-one-level-in-the-map.md)
 - 4251 [The trial release is a value, and not a build](4251-the-trial-release-is-a-value.md)
+- 4253 [Golden bytes are drawn from the types](4253-golden-bytes-are-drawn-from-the-types.md)
 - 3402 [A root stores its series](3402-a-root-stores-its-series.md)
 
 ## Garbage collection, repair and expansion

@@ -29,7 +29,12 @@ impl Golden {
             let mut sampler = Sampler::new(&script);
             let (value, layout) = sampler.sample::<T>().unwrap_or_else(|error| panic!("{name} {script:?}: {error}"));
             let written = postcard::to_stdvec(&value).expect("it was decoded");
-            assert_eq!(written, sampler.bytes, "{name} {script:?} is not written as it is read");
+            let same = written.iter().zip(&sampler.bytes).take_while(|(ours, theirs)| ours == theirs).count();
+            let (ours, theirs) = (HEXLOWER.encode(&written[same..]), HEXLOWER.encode(&sampler.bytes[same..]));
+            assert!(
+                ours == theirs,
+                "from byte {same} on, {name} {script:?} is read as {theirs:.80}, and written as {ours:.80}"
+            );
             postcard::from_bytes::<T>(&written).unwrap_or_else(|error| panic!("{name} {script:?}: {error}"));
             if script.is_empty() {
                 self.note(&format!("{name}: {layout}"), &written);

@@ -64,6 +64,8 @@ impl<'a> Sampler<'a> {
         match self.within.last() {
             _ if self.is_within("::Prefix") => 1,
             _ if self.is_within("::Payload") => PAYLOAD_BYTES,
+            // A table has its versions by their own numbers.
+            _ if self.is_within("::Version") => 300,
             last => 300 + last.map_or(0, |(_, place)| *place),
         }
     }
@@ -92,7 +94,12 @@ impl<'a> Sampler<'a> {
         self.shape(name, name, make)
     }
 
-    fn shape<T>(&mut self, name: &str, title: &str, make: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
+    fn shape<T>(
+        &mut self,
+        name: &str,
+        title: &str,
+        make: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let (start, enums) = (self.bytes.len(), self.enums.len());
         let value = make(self)?;
         let layout = std::mem::replace(&mut self.layout, name.into());
@@ -219,7 +226,9 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
     ) -> Result<V::Value, Error> {
         let chosen = self.script.get(self.enums.len()).copied().unwrap_or(0);
         self.enums.push(Met { name: type_name::<V::Value>(), variants, chosen });
-        self.shape(name, &format!("{name}::{}", variants[chosen as usize]), |it| visitor.visit_enum(Variant(it, chosen)))
+        self.shape(name, &format!("{name}::{}", variants[chosen as usize]), |it| {
+            visitor.visit_enum(Variant(it, chosen))
+        })
     }
 
     fn is_human_readable(&self) -> bool {

@@ -80,7 +80,7 @@ pub(super) fn read_frames(
 
 /// The journal's record of a direct write: where the bytes went, and their checksum.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Bypassed {
+pub(in crate::store) struct Bypassed {
     name: FileName,
     offset: u64,
     length: u32,
