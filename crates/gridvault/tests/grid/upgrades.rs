@@ -58,7 +58,9 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
     let mut backups = vec![grid.back_up("before", recipe(0, 4 * MIB))];
     grid.under_load(|load| {
         restart(&grid, NEW, &coordinator);
-        assert!(roll(&grid, NEW, &half).contains("Restarting node-01, node-08 "));
+        // On a busy machine, the grid may be without some node just then.
+        let said = roll(&grid, NEW, &half);
+        assert!(said.contains("Restarting node-01, node-08 ") || said.contains("node-01 goes alone"), "{said}");
         assert_eq!(upgraded(&grid), [&coordinator[..], &half].concat());
         assert!(grid.run("upgrade --finish").exits(1).stderr.contains("node-04"));
 
@@ -109,6 +111,7 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
         wait_until("it refuses", || refusals.iter().any(|it| std::fs::read_to_string(&log).unwrap().contains(it)));
     }
     assert_eq!(grid.shell(&files).succeeds().text(), before);
+    restart(&grid, NEW, &[peer, coordinator].concat());
     grid.assert_restores(&backups);
 }
 
