@@ -95,9 +95,10 @@ fn r26_a_log_is_replayed_by_the_rules_of_the_level_that_it_had_at_each_record() 
     // A checkpoint keeps the level.
     grid.back_up("after", &grid.data(200_000));
     grid.collect();
+    assert_eq!(create_token(&grid, "e"), 8);
     grid.blackout();
     grid.settle();
-    assert_eq!(create_token(&grid, "e"), 8);
+    assert!(tokens(&grid).contains(&("e".into(), 8)));
     grid.execute(AdminCommand::Trial);
     assert_eq!((grid.map().trials, grid.restore_all()), (1, Ok(2)));
     grid.peers().iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::TRIAL); 3]));
