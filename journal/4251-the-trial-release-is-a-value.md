@@ -28,4 +28,14 @@ had the new event stored under the old one. So a record knows its level, and the
 **The price:** a test in which the old program merely goes on working proves little, since that program is the same code. So
 the tests look at what is written. The simulator fails a run in which a request of the new level is sent before the raise, or a
 record of it reaches a disk that does not bear it. The test on real processes reads a disk of the new release half way. That
-level 12 itself stays what it is, is the job of the golden bytes.
+level 12 itself stays what it is, is the job of the [golden bytes](4253-golden-bytes-are-drawn-from-the-types.md).
+
+## What the tests showed
+
+- Rolls were at first two more faults among a seed's own. Only 12 of 40 seeds then got to finish, and the other faults became
+  rarer. An operator now rolls beside the faults: of 140 seeds, 64 had a supernode take the level, 31 had an old program refuse to
+  run, and none failed. The theme is in no ordinary plan, so the thousand seeds keep their workloads.
+- A checkpoint that forgot its level passed every scenario, since the next leader just takes the level again. It shows only in a
+  token that is made between that checkpoint and a restart, which the scenario now has.
+- An endpoint went by its address, which is `127.0.0.1:7413` on every machine behind a proxy. One that was upgraded would have hidden
+  the others. That was found by reading, and the name now has the host.

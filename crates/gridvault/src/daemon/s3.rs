@@ -131,7 +131,8 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         certified_names: security.0.iter().flat_map(|credentials| credentials.dns_names()).cloned().collect(),
     };
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
-    let name = super::advertised(&listener, None)?;
+    // The address alone is the same on all machines whose endpoints listen behind a proxy.
+    let name = format!("{}/{}", super::host_name()?, listener.local_addr()?);
     let announce = || announce(&announcer, &name, &program);
     tokio::time::timeout(FIRST_ANSWER_WITHIN, announce()).await.unwrap_or(Ok(())).context(CANNOT_RUN)?;
     let keep_announcing = async {
