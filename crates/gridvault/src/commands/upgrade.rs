@@ -6,6 +6,9 @@ use gridvault_client::Client;
 
 use super::console::{self, count, escaped, note, print};
 
+/// A refusal too may follow an attempt that raised the level, and whose answer was lost.
+const UNCONFIRMED: &str = "the upgrade is not known to be finished; see `gridvault upgrade` before you go back";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Raise the grid to the level of the new release. The old release can never run it again
@@ -27,7 +30,7 @@ pub async fn run(client: &Client, Args { finish, json }: Args) -> anyhow::Result
 
 async fn raise(client: &Client, upgrade: &Upgrade) -> anyhow::Result<()> {
     let raised = match upgrade.next_level() {
-        Some(level) => client.execute(AdminCommand::RaiseLevel { level }).await.context("cannot finish the upgrade")?,
+        Some(level) => client.execute(AdminCommand::RaiseLevel { level }).await.context(UNCONFIRMED)?,
         None => AdminReply::Level(upgrade.level),
     };
     let level = upgrade.next_level().unwrap_or(upgrade.level);
