@@ -20,6 +20,12 @@ lock of 100 years on a tenant who has yet to back up, so there is none.
 A shorter `--lock-for` waits too, since it protects less. A domain's policies go or wait together, since the longest prefix
 decides. A seeded test compares the rule with what the judge deletes, for 1,000 pairs of policies.
 
+## The lock rule could be bypassed
+
+The first design held back `--lock-for 100years`, and then copied each new version with the lock that this rule had given it. `lock`
+on old versions did the same. So with `--settings` a copy's lock now ends within 400 days, which any client's token may ask for,
+or within the standby's own rule. To refuse such a copy, as a `copy` token must, would have left the backup at one site.
+
 ## Revocations
 
 `Access::suspended_ms` lists the twins that may only read. Their versions on probation are disowned as after a revocation. A thief

@@ -25,3 +25,25 @@ step, so an idle run writes one record.
 
 A first sync had steps that grew with the square of the tenants: pairing searched all domains for each, and making one domain listed
 all of them again. Domains are now made 32 at a time, and get their salts 64 to a command.
+
+## Figures
+
+`scripts/bench/second-site --nights 1`: 12,000 tenants with a twin each, two local grids in memory, 12 cores at high priority on a
+busy machine. One run.
+
+| Sync | Seconds |
+|---|---|
+| The first | 259 |
+| Nothing to do, three times | 0.7, 0.7, 0.7 |
+| One new version | 0.7 |
+
+The first try, with 500 tenants, skipped nothing and took 3.7 to 6.3 s. Its marks were over a gateway's limit of 128 KiB for a
+command, and the warning went unread. Lists are now sent by size.
+
+Later nights of a dump, a disk and a directory, sealed and plain, with 6 to 16 MB changed: the sync sent 0.98, 0.98 and 0.99 times
+what the clients had. With versions of 200 bytes it sends about 6 KB for each, mostly for its connections.
+
+## What still grows
+
+An idle run reads each grid's lists of tokens, domains, marks and jobs, at about 60 µs a tenant. The look at a changed domain passes
+over every other domain's keys and tombstones in each supernode, though no longer over their versions.

@@ -65,6 +65,9 @@ pub struct SyncOptions {
     /// Look for versions that the target has lost blocks of. Turn it off if [`Client::may_lack_blocks`] has just said no,
     /// since that question takes up to a second.
     pub mends: bool,
+    /// The target's time. With it, no copy is locked for longer than a client's token could lock it, or than the target's
+    /// domain would. Set it where the source's administrator is not trusted, since nobody can lift a lock.
+    pub limits_locks_from_ms: Option<u64>,
     /// One that is shared with the syncs of other domains.
     pub window: Option<SyncWindow>,
     pub progress: Arc<SyncProgress>,
@@ -93,6 +96,7 @@ impl Default for SyncOptions {
             target_prefix: String::new(),
             bytes_per_second: None,
             mends: true,
+            limits_locks_from_ms: None,
             window: None,
             progress,
         }
@@ -151,6 +155,8 @@ pub enum Synced {
     /// This original's copy is locked for longer, until this time. An earlier release did not note whether somebody had asked
     /// for that, so the lock does not go back.
     LockedLonger(Root, u64),
+    /// This original is locked for longer than [`SyncOptions::limits_locks_from_ms`] lets its copy be.
+    LockedTooLong(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.

@@ -3,7 +3,7 @@
 use std::{future::ready, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{self as api, Amendment, Facts, Neighbours, Retention, Root, Until};
+use gridvault_api::{self as api, Amendment, Facts, Neighbours, NewToken, Retention, Root, Until};
 use gridvault_block::Receipt;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -20,6 +20,8 @@ use crate::{Error, Result, session::MAX_TRIES};
 const TREES_AT_ONCE: usize = 4;
 /// A domain's lock counts from another reading of the clocks than a version's arrival.
 const LOCK_SLACK: Duration = Duration::from_secs(60);
+/// A version may have been locked since the run began, and by other clocks.
+const LIMIT_SLACK: Duration = Duration::from_secs(24 * 3600);
 
 impl Run<'_> {
     /// Copies some versions of one key, in their order. Returns the copies.
@@ -46,6 +48,9 @@ impl Run<'_> {
                 };
                 copies.last().into_iter().for_each(|copy| order.note_at_target(copy));
                 tree.advance(u64::MAX);
+                if matches!(outcome, Ok(Some(_))) && tree.root.locked_until_ms > self.last_lock_ms() {
+                    (self.report)(Synced::LockedTooLong(tree.root.clone()));
+                }
                 self.settle(tree.root, outcome)?;
             }
             Ok(copies)
@@ -82,10 +87,19 @@ impl Run<'_> {
             annotation: root.annotation.clone(),
             salt: Some(root.salt),
             neighbours,
-            lock: (root.locked_until_ms > 0).then_some(Until::At { time_ms: root.locked_until_ms }),
+            lock: (root.locked_until_ms > 0)
+                .then_some(Until::At { time_ms: root.locked_until_ms.min(self.last_lock_ms()) }),
             held_until_ms: root.held_until_ms,
             ..Retention::of(receipt)
         }
+    }
+
+    /// The latest time until which this run may lock a copy.
+    fn last_lock_ms(&self) -> u64 {
+        let longest = self.settings.lock_for.unwrap_or_default().max(NewToken::USUAL_LONGEST_LOCK);
+        self.options
+            .limits_locks_from_ms
+            .map_or(u64::MAX, |now_ms| Until::After(longest.saturating_add(LIMIT_SLACK)).end_ms(now_ms))
     }
 
     /// A copy's lock does not go back to the original once it has ended.
@@ -102,13 +116,15 @@ impl Run<'_> {
             if must_disown(original, copy) {
                 self.disown(copy).await?;
             }
-            if lacks_the_lock(original, copy, &self.to, self.options) {
+            let lacks_the_lock = lacks_the_lock(original, copy, &self.to, self.options);
+            let is_too_long = lacks_the_lock && original.locked_until_ms > self.last_lock_ms();
+            if lacks_the_lock && !is_too_long {
                 self.target.lock(&copy.key, copy.version, Until::At { time_ms: original.locked_until_ms }).await?;
             }
             if let Some(amendment) = amendment(original, copy, [&self.from, &self.to], self.options) {
                 self.amend(copy, amendment).await?;
             }
-            Ok(Some(Synced::Updated(copy.clone())))
+            Ok(Some(if is_too_long { Synced::LockedTooLong(original.clone()) } else { Synced::Updated(copy.clone()) }))
         };
         self.settle_update(original, updating.await)
     }

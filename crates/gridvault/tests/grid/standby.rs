@@ -221,6 +221,17 @@ fn nothing_that_a_thief_does_at_the_first_site_harms_the_standby_until_its_admin
     sync(&format!("--accept {}", waiting(sync(""))[0])).succeeds();
     assert_eq!(contract(&first), contract(&second));
     first.run("--config db1.toml get db1/dump --standby").exits(77);
+    // Nor does a lock on a version get past the standby's administrator, on a new copy or on an old one.
+    sh("gridvault put old -- echo 1; gridvault sync --to second.toml --settings
+        gridvault lock old --for 100years; gridvault put new --lock-for 100years -- echo 2")
+    .succeeds();
+    let locks =
+        |grid: &Grid| ["old", "new"].map(|key| grid.run(&format!("ls {key} --json")).json()["locked_until"].clone());
+    assert_eq!(sync("").exits(1).stderr.matches("over 400 days").count(), 2);
+    let ([old, new], [_, asked]) = (locks(&second), locks(&first));
+    assert!(old.is_null() && new.is_string() && new.as_str() < asked.as_str(), "{old} {new}");
+    first.run("sync --to second.toml").succeeds();
+    assert_eq!(locks(&first), locks(&second));
     // The name is taken at the standby alone, so the first site must keep no token either.
     second.run("token create taken --role read").succeeds();
     first.run("token create taken --role append --standby second.toml").exits(1);

@@ -66,7 +66,7 @@ pub async fn once(
         None => None,
     };
 
-    let options = &SyncOptions { mends, ..options.clone() };
+    let options = &SyncOptions { mends, limits_locks_from_ms: args.settings.then_some(began_ms), ..options.clone() };
     let windows = [(); WINDOWS].map(|()| SyncWindow::new(&routes.target.client, options.bytes_per_second));
     let sync = async |(route, window): (_, &SyncWindow)| match before.as_ref().and_then(|it| it.foresee(route, options))
     {

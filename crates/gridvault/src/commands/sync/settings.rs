@@ -73,10 +73,10 @@ pub async fn copy(
     routes: &[Route],
     args: &Args,
 ) -> anyhow::Result<(Waiting, bool)> {
-    let (routes, mut waiting) = (governed(before, routes, args), Waiting::default());
+    let mut waiting = Waiting::default();
     let names = BTreeMap::from_iter(routes.iter().map(|route| (route.theirs.number, route.partner.as_str())));
     let (mut at_once, mut done) = (Vec::new(), Vec::new());
-    for route in &routes {
+    for route in governed(before, routes, args) {
         let (number, name) = (route.theirs.number, &route.partner);
         let Some((old, new)) = before.target.domains.get(&number).zip(before.source.domains.get(&route.own.number))
         else {
@@ -133,7 +133,7 @@ pub async fn copy(
     Ok((waiting, !done.is_empty()))
 }
 
-/// The routes along which settings go. None goes from a standby to its first site, or the two would undo each other's. Nor does
+/// The routes along which contracts go. None goes from a standby to its first site, or the two would undo each other's. Nor does
 /// any go to a domain that holds the copies of several.
 fn governed<'a>(before: &Before, routes: &'a [Route], args: &Args) -> Vec<&'a Route> {
     let is_home = |grant: &&Grant| {
@@ -152,7 +152,7 @@ fn governed<'a>(before: &Before, routes: &'a [Route], args: &Args) -> Vec<&'a Ro
         routes.iter().partition(|route| !homes.contains(&route.theirs.number) && sources[&route.theirs.number] == 1);
     if let Some(first) = left.first().filter(|_| !args.follow) {
         note(format_args!(
-            "warning: no settings are copied from {}, such as {}: the target is their first site, or keeps several in one",
+            "warning: no contract is copied from {}, such as {}: the target is their first site, or keeps several in one",
             count(left.len(), "domain"),
             first.name
         ));

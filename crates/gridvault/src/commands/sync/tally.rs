@@ -125,6 +125,14 @@ impl Tally {
                 );
                 ("failed", &mut counts.failed, root, Some(why))
             }
+            Synced::LockedTooLong(root) => {
+                let why = format!(
+                    "its copy is there, but not locked until {}, which is over 400 days ahead. If the source's administrator \
+                     has meant that, sync once without --settings",
+                    root.lock_ends()
+                );
+                ("failed", &mut counts.failed, root, Some(why))
+            }
             Synced::Hiding(root) => ("hiding", &mut counts.hiding, root, None),
             Synced::Bucket(root) => {
                 if !self.follows {
