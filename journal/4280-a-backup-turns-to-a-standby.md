@@ -59,3 +59,10 @@ What the interrupted attempt had read and sent to the first site comes on top.
 
 The test's first version gave the three sources the same bytes, and showed 1.8 times the traffic. That was the test's fault. A
 backup makes deltas only against blocks that it wrote itself, and which of the three had was a race.
+
+## A rerun that stored wrong bytes
+
+The first version stopped only the command's own process. A tester who had written none of this saw what follows: the children of
+`sh -c` live on, share stdin's offset with the second run, and take pieces of it. The standby then stored a dump with holes, with
+exit 0. The process now adopts orphans, and ends all its descendants first. If any outlives that, the backup exits 75. Windows has
+no such step yet, and so reruns no command.

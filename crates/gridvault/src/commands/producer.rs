@@ -12,20 +12,13 @@ use std::{
     fs::File,
     io,
     process::{Child, Command},
-    sync::Arc,
-    time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use parking_lot::Mutex;
 
-/// How long a command that has been told to end has before it is killed.
-const GRACE: Duration = Duration::from_secs(20);
-
-#[derive(Clone)]
 pub struct Producer {
     name: String,
-    child: Arc<Mutex<Child>>,
+    child: Child,
 }
 
 impl Producer {
@@ -36,25 +29,12 @@ impl Producer {
         let mut command = Command::new(program);
         end_with_this_thread(command.args(arguments).stdout(writer));
         let child = command.spawn().with_context(|| format!("cannot run {name}"))?;
-        Ok((Owned::from(output).into(), Self { name, child: Arc::new(child.into()) }))
-    }
-
-    /// Ends the command, so that it holds no lock when it is run again. One that has closed its output is only waited for.
-    pub fn stop(self) -> io::Result<()> {
-        let (mut child, asked) = (self.child.lock(), Instant::now());
-        #[cfg(target_os = "linux")]
-        if child.try_wait()?.is_none() {
-            rustix::process::kill_process(rustix::process::Pid::from_child(&child), rustix::process::Signal::TERM)?;
-        }
-        while cfg!(target_os = "linux") && child.try_wait()?.is_none() && asked.elapsed() < GRACE {
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        child.kill().and_then(|()| child.wait()).map(drop)
+        Ok((Owned::from(output).into(), Self { name, child }))
     }
 
     /// Waits for the command to end, and fails unless it has exited 0.
-    pub fn finish(self) -> io::Result<()> {
-        match self.child.lock().wait()? {
+    pub fn finish(mut self) -> io::Result<()> {
+        match self.child.wait()? {
             status if status.success() => Ok(()),
             status => {
                 Err(io::Error::other(format!("{} failed ({status}), so nothing is stored or deleted", self.name)))

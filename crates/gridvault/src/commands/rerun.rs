@@ -18,14 +18,22 @@ pub struct Rerun {
     obstacle: Cell<Option<&'static str>>,
     /// Stdin, if it is a file, and where that began.
     stdin: RefCell<Option<(File, u64)>>,
-    command: RefCell<Option<Producer>>,
+    /// Whether there is a standby to turn to.
+    pub is_possible: bool,
+    command: RefCell<Option<Family>>,
 }
 
 impl Rerun {
     pub fn new(in_job: bool) -> Self {
         let stdin = stdio::stdin().ok().filter(can_be_read_again);
         let stdin = stdin.and_then(|mut file| file.stream_position().ok().map(|start| (file, start)));
-        Self { is_stdin_spent: in_job, obstacle: Cell::default(), stdin: stdin.into(), command: RefCell::default() }
+        Self {
+            is_stdin_spent: in_job,
+            obstacle: Cell::default(),
+            stdin: stdin.into(),
+            is_possible: false,
+            command: RefCell::default(),
+        }
     }
 
     /// Call this before anything of `input` can be lost.
@@ -45,9 +53,11 @@ impl Rerun {
         } else if arguments.iter().any(names_a_pipe) {
             self.obstacle.set(Some("its command may have read the pipe that it names. Run it again"));
         }
-        let (output, producer) = Producer::start(program, arguments)?;
-        self.command.replace(Some(producer.clone()));
-        Ok((output, producer))
+        match self.is_possible.then(Family::watch).transpose() {
+            Ok(family) => *self.command.borrow_mut() = family,
+            Err(_) => self.obstacle.set(Some("what its command has started cannot be stopped here. Run it again")),
+        }
+        Producer::start(program, arguments)
     }
 
     /// Ends the command, and puts stdin back to where it began. The error says why the input cannot be had again.
@@ -59,6 +69,55 @@ impl Rerun {
         }
         let rewound = self.stdin.take().map(|(mut stdin, start)| stdin.seek(SeekFrom::Start(start)));
         rewound.transpose().map(drop).map_err(|why| format!("stdin cannot be read again: {why}"))
+    }
+}
+
+/// A command, and all that it starts. Any that lived on could take a part of stdin from the next run, or hold its locks.
+struct Family {
+    /// What this process had before, such as the shell's `>(tee log)`.
+    #[cfg(target_os = "linux")]
+    strangers: Vec<rustix::process::Pid>,
+}
+
+#[cfg(target_os = "linux")]
+impl Family {
+    /// From now on, a process whose parent ends becomes this one's child.
+    fn watch() -> std::io::Result<Self> {
+        nix::sys::prctl::set_child_subreaper(true)?;
+        Ok(Self { strangers: super::job::offspring::descendants(&[])? })
+    }
+
+    fn stop(self) -> std::io::Result<()> {
+        use std::time::{Duration, Instant};
+
+        use rustix::process::{Signal, kill_process};
+        const GRACE: Duration = Duration::from_secs(20);
+        let (living, mut empty_looks) = (|| super::job::offspring::descendants(&self.strangers), 0);
+        for signal in [Signal::TERM, Signal::KILL] {
+            let (began, mut told) = (Instant::now(), std::collections::HashSet::new());
+            while began.elapsed() < GRACE {
+                let living = living()?;
+                // One look is not one moment, and can miss a process whose parent has just ended.
+                empty_looks = if living.is_empty() { empty_looks + 1 } else { 0 };
+                if empty_looks == 3 {
+                    return Ok(());
+                }
+                living.into_iter().filter(|pid| told.insert(*pid)).for_each(|pid| _ = kill_process(pid, signal));
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+        Err(std::io::Error::other("some of its processes still run"))
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Family {
+    fn watch() -> std::io::Result<Self> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    fn stop(self) -> std::io::Result<()> {
+        Ok(())
     }
 }
 

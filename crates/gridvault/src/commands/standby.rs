@@ -45,11 +45,12 @@ pub async fn back_up(
     job: Option<Naming>,
     store: impl AsyncFn(Scope, &Rerun) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let (mut scope, rerun) = (domain.connect_to_back_up(grid, job.as_ref()).await?, Rerun::new(grid.in_job));
+    let (mut scope, mut rerun) = (domain.connect_to_back_up(grid, job.as_ref()).await?, Rerun::new(grid.in_job));
     let Some(job) = job else { return store(scope, &rerun).await };
     let Some(standby) = scope.at_standby(grid)? else {
         return scope.client.clone().reporting(&job, store(scope, &rerun)).await;
     };
+    rerun.is_possible = true;
     let client = impatient(&scope.client, SILENCE);
     (scope.client, scope.unconfined) = (client.clone(), client.clone());
     let at_home = async {

@@ -10,7 +10,7 @@ pub mod inputs;
 #[cfg(any(windows, test))]
 mod lines;
 #[cfg(target_os = "linux")]
-mod offspring;
+pub mod offspring;
 #[cfg_attr(windows, path = "windows.rs")]
 mod steps;
 

@@ -38,7 +38,27 @@ impl Offspring {
     }
 }
 
+/// The processes below this one that still run, apart from those that are `spared` and all below them.
+pub fn descendants(spared: &[Pid]) -> std::io::Result<Vec<Pid>> {
+    let mut all = Vec::from_iter(fs::read_dir("/proc")?.flatten().filter_map(|it| Process::read_any(&it)));
+    all.retain(|(id, _)| !spared.iter().any(|pid| pid.as_raw_pid() == *id));
+    let (mut found, mut searched) = (vec![rustix::process::getpid().as_raw_pid()], 0);
+    while let Some(&parent) = found.get(searched) {
+        found.extend(all.extract_if(.., |(_, own)| *own == parent).map(|(id, _)| id));
+        searched += 1;
+    }
+    Ok(found.into_iter().skip(1).filter_map(Pid::from_raw).collect())
+}
+
 impl Process {
+    /// Its id and its parent's, also if its group or session lies outside this namespace. `None` if it has ended.
+    fn read_any(folder: &fs::DirEntry) -> Option<(i32, i32)> {
+        let stat = fs::read(folder.path().join("stat")).ok()?;
+        let mut fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?.split_whitespace();
+        fields.next().filter(|state| !matches!(*state, "Z" | "X"))?;
+        Some((folder.file_name().to_str()?.parse().ok()?, fields.next()?.parse().ok()?))
+    }
+
     /// `None` if it has ended.
     fn read(folder: fs::DirEntry) -> Option<Self> {
         let id = folder.file_name().to_str()?.parse().ok()?;
