@@ -21,6 +21,8 @@ const PLACES: usize = 256;
 /// A roll call has a hard disk read once this long has passed since its last sync. Until then it waits for the next. A busy
 /// one needs this long for one, and a read would cost it a seek.
 const SYNC_WAIT: Duration = Duration::from_millis(150);
+/// A disk that its clients keep busy is sure to sync soon, though its batches are long.
+const SYNC_WAITS_OF_A_BUSY_DISK: u32 = 4;
 /// A sync does not show that a disk answers reads.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
 
@@ -80,8 +82,12 @@ impl DeviceCheck {
         let Ok(_place) = self.places.try_acquire() else { return false };
         let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
         let may_sync = self.has_read_lately();
-        let hopes = may_sync && self.store.is_hard_disk();
+        // Saved reads are for a backup that has the disk to itself.
+        let is_busy = may_sync && self.store.is_busy();
+        let is_for_one_backup = is_for_one_backup && !is_busy;
+        let hopes = is_busy || (may_sync && self.store.is_hard_disk());
         let hope = if hopes { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
+        let hope = if is_busy { hope * SYNC_WAITS_OF_A_BUSY_DISK } else { hope };
         tokio::select! {
             biased;
             works = self.syncs_and_has_its_files(), if may_sync => return works,

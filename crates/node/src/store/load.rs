@@ -72,7 +72,12 @@ impl Store {
 
     /// Whether this is a hard disk that its clients keep busy.
     pub fn is_arm_busy(&self) -> bool {
-        self.is_contended() && self.load(Urgency::Awaited).is_busy()
+        self.is_contended() && self.is_busy()
+    }
+
+    /// See [`Load::is_busy`].
+    pub fn is_busy(&self) -> bool {
+        self.load(Urgency::Awaited).is_busy()
     }
 
     pub fn load(&self, urgency: Urgency) -> Load {
