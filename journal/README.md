@@ -299,6 +299,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 4131 [Busy disks were read only to show that they work](4131-reads-of-no-bytes.md)
 - 4132 [A node's memory, and a disk's headroom](4132-a-nodes-memory-and-a-disks-headroom.md)
 - 4133 [A full grid, and where the arms' time goes](4133-a-full-grid-and-where-the-arms-time-goes.md)
+- 4134 [Slow sources left the disks idle](4134-slow-sources-left-the-disks-idle.md)
 - 4310 [One source for Linux and Windows](4310-one-source-for-windows.md)
 
 ## Testing
