@@ -39,3 +39,9 @@ level 12 itself stays what it is, is the job of the [golden bytes](4253-golden-b
   token that is made between that checkpoint and a restart, which the scenario now has.
 - An endpoint went by its address, which is `127.0.0.1:7413` on every machine behind a proxy. One that was upgraded would have hidden
   the others. That was found by reading, and the name now has the host.
+- A model that wrote none of this tried 16 grids of real processes, and found no loss and no two peers that differed. With the
+  coordinator killed just after the raise, `--finish` said that it could not finish, in 5 of 13 runs, though the way back was gone.
+  It now says that this is not known. No test asserts that text.
+- The drill takes the manual's upgrade with the trial as its new package: forward, two nodes back, a refused finish, and the finish.
+- By hand, once: a client of 9d180e52 backs up and restores at both levels, and it and today's take turns on one cache across the
+  conversion. Its `log` fails once that has the event of a finished upgrade, which no real grid can have before the next release.
