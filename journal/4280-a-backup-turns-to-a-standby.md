@@ -66,3 +66,8 @@ The first version stopped only the command's own process. A tester who had writt
 `sh -c` live on, share stdin's offset with the second run, and take pieces of it. The standby then stored a dump with holes, with
 exit 0. The process now adopts orphans, and ends all its descendants first. If any outlives that, the backup exits 75. Windows has
 no such step yet, and so reruns no command.
+
+The same tester then showed that no check can make a rerun safe. A first `tar --listed-incremental` notes what it has seen, so the
+second exits 0 without tonight's changes, and no later version has them either. A file on another descriptor does the same. Only
+the user can know, so a command that has begun is now rerun only with `--rerun`, and the backup otherwise exits 75. That is narrower
+than the goal, which was to rerun every command: a failed job is seen in the morning, and a hollow version is not.

@@ -35,6 +35,10 @@ have to be delivered after all.
 Which token is whose twin is stored at both sites, and a sync believes only the target's table. Pairing by name would have let the
 first site's administrator reach any token of the second.
 
+A tester found two faults in which domains take settings. One token whose first site was the target kept all of its domain's
+revocations from being copied, so those now go by each twin alone. And a claim to hold the copies of a tenant who was only at the
+standby removed that tenant's quota. A source that makes such a claim now needs a twin in the target's table.
+
 ## The morning check
 
 With the schedules copied, every twin would be overdue at the standby on every normal night.

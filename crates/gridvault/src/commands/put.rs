@@ -45,6 +45,12 @@ pub struct Args {
     // it in place of any pipe (journal 069). The gain was not measured.
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
+    /// The command gives all its data again if it is stopped and run a second time. A backup whose first site is lost midway
+    /// then does so at the standby [default: exit 75]
+    // Off by default: a second `tar --listed-incremental` exits 0 without what the first has seen (journal 4280). Turn it on for
+    // a command that keeps no state, such as pg_dump.
+    #[arg(long, requires = "command")]
+    rerun: bool,
     /// Let the version take the place of older ones, by --replace or retention, although the input is a pipe, whose writer
     /// may have failed
     // Off by default: a pipe ends alike whether its writer has finished or died, so half a dump would replace the whole
@@ -287,7 +293,9 @@ async fn put_input(
 ) -> anyhow::Result<(Stored, Option<anyhow::Error>)> {
     let (name, timeout) = (args.file.as_deref().unwrap_or("stdin".as_ref()), client.options().timeout);
     let (file, producer) = match args.command.split_first() {
-        Some((program, arguments)) => rerun.start(program, arguments).map(|(output, it)| (output, Some(it)))?,
+        Some((program, arguments)) => {
+            rerun.start(program, arguments, args.rerun).map(|(output, it)| (output, Some(it)))?
+        }
         None => {
             let path = args.file.clone();
             (touch(name, timeout, move || open(path.as_deref())).await?, None)

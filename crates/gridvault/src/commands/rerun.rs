@@ -43,8 +43,19 @@ impl Rerun {
         }
     }
 
-    /// Starts the command as [`Producer::start`] does.
-    pub fn start(&self, program: &OsString, arguments: &[OsString]) -> anyhow::Result<(File, Producer)> {
+    /// Starts the command as [`Producer::start`] does. Only its user can know whether it `is_repeatable`.
+    pub fn start(
+        &self,
+        program: &OsString,
+        arguments: &[OsString],
+        is_repeatable: bool,
+    ) -> anyhow::Result<(File, Producer)> {
+        if !is_repeatable {
+            self.obstacle.set(Some(
+                "its command has begun, and a second run may give less. Run it again; if that is always safe, add --rerun",
+            ));
+            return Producer::start(program, arguments);
+        }
         let gives_the_same = |stdin: File| stdin.is_terminal() || can_be_read_again(&stdin) || has_ended(&stdin);
         if !self.is_stdin_spent && !stdio::stdin().map_or(true, gives_the_same) {
             self.obstacle.set(Some(

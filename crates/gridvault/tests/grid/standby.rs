@@ -38,7 +38,7 @@ fn ids(grid: &Grid) -> BTreeSet<String> {
 
 /// The three backups of a night. While the file `gate` exists, the dump stops halfway and the disk's hook waits.
 const BACKUPS: [&str; 3] = [
-    "gridvault put $own/db --json -- sh -c 'head -c 3M dump; touch dump.began; while test -e ../gate; do sleep .1; done; tail -c +3145729 dump'",
+    "gridvault put $own/db --json --rerun -- sh -c 'head -c 3M dump; touch dump.began; while test -e ../gate; do sleep .1; done; tail -c +3145729 dump'",
     "gridvault put $own/vm --json --export-with ../hook",
     "gridvault backup $own/etc tree --json",
 ];
@@ -117,14 +117,19 @@ fn the_night_goes_on_at_the_standby_when_the_first_site_dies_in_it_and_both_end_
     let (midway, cut_pipes, later) = thread::scope(|scope| {
         let midway = scope.spawn(|| each(tenants, |tenant| each(&BACKUPS[..2], |backup| run(tenant, backup))));
         let cut_pipes = scope.spawn(|| {
-            each([("pipe", "--trust-pipe"), ("filter", "-- cat")], |(name, how)| {
-                run("plain-1", &format!("{} | gridvault put plain/{name} {how}", pipe.replace("pipe", name)))
+            each([("pipe", "--trust-pipe"), ("filter", "--rerun -- cat"), ("stateful", "")], |(name, how)| {
+                let source = pipe.replace("pipe", name);
+                match how {
+                    "" => run("plain-1", &format!("gridvault put plain/{name} -- sh -c '{source}'")),
+                    _ => run("plain-1", &format!("{source} | gridvault put plain/{name} {how}")),
+                }
             })
         });
         wait_until("all are midway", || {
             tenants.iter().all(|it| has_begun(&format!("{it}/dump")) && has_begun(&format!("{it}/disk")))
                 && has_begun("plain-1/pipe")
                 && has_begun("plain-1/filter")
+                && has_begun("plain-1/stateful")
         });
         first.kill_all();
         fs::remove_file(first.path("gate")).unwrap();
@@ -232,6 +237,14 @@ fn nothing_that_a_thief_does_at_the_first_site_harms_the_standby_until_its_admin
     assert!(old.is_null() && new.is_string() && new.as_str() < asked.as_str(), "{old} {new}");
     first.run("sync --to second.toml").succeeds();
     assert_eq!(locks(&first), locks(&second));
+    // No claim to hold its copies reaches the contract of a tenant who is only at the standby.
+    sh("gridvault --config second.toml token create solo --role read --domain solo --out solo.toml
+        gridvault --config second.toml domain set solo --quota 1GiB
+        gridvault token create evil --role read --domain solo; gridvault domain set solo --copies-from solo.toml")
+    .succeeds();
+    (0..2).for_each(|_| drop(sync("").succeeds()));
+    let solo = second.run("domain list --json").json_lines().into_iter().find(|it| it["domain"] == "solo").unwrap();
+    assert_eq!(solo["quota_bytes"], 1 << 30);
     // The name is taken at the standby alone, so the first site must keep no token either.
     second.run("token create taken --role read").succeeds();
     first.run("token create taken --role append --standby second.toml").exits(1);

@@ -41,7 +41,7 @@ use crate::{Cli, connect::GridArgs, units::Span};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A TOML file with `run`, and perhaps `before`, `after`, `stop_after` and `random_delay`
+    /// A TOML file with `run`, and perhaps `before`, `after`, `stop_after`, `random_delay` and `rerun`
     file: PathBuf,
 }
 
@@ -53,6 +53,9 @@ struct Job {
     after: Option<String>,
     stop_after: Option<Span>,
     random_delay: Option<Span>,
+    /// As `put --rerun`.
+    #[serde(default)]
+    rerun: bool,
 }
 
 /// What a job's `run` says.
@@ -167,6 +170,7 @@ impl Job {
             run[place].truncate(self.run[place].len() - series.len());
             run[place] += &fill_in(series)?;
         }
+        run.splice(2..2, self.rerun.then(|| "--rerun".into()));
         line.extend(run.into_iter().map(OsString::from));
         Ok(line)
     }

@@ -135,24 +135,25 @@ pub async fn copy(
 
 /// The routes along which contracts go. None goes from a standby to its first site, or the two would undo each other's. Nor does
 /// any go to a domain that holds the copies of several.
+///
+/// The source's administrator can claim to hold the copies of any domain. Then only the target's twins tell which site is first.
 fn governed<'a>(before: &Before, routes: &'a [Route], args: &Args) -> Vec<&'a Route> {
-    let is_home = |grant: &&Grant| {
-        before
-            .target
-            .sites
-            .twins
-            .get(&grant.serial)
-            .is_some_and(|twin| twin.grid == before.source.grid && !twin.is_home)
+    let twins = BTreeSet::from_iter(before.target.tokens.iter().filter_map(|token| {
+        let twin = before.target.sites.twins.get(&token.grant.serial).filter(|twin| twin.grid == before.source.grid)?;
+        Some((token.grant.domain, twin.is_home))
+    }));
+    let is_source_first = |Route { own, theirs, .. }: &Route| {
+        !twins.contains(&(theirs.number, false))
+            && (twins.contains(&(theirs.number, true))
+                || own.salts[1..].iter().all(|salt| !theirs.salts.contains(salt)))
     };
-    let homes =
-        BTreeSet::from_iter(before.target.tokens.iter().map(|it| &it.grant).filter(is_home).map(|it| it.domain));
     let mut sources = BTreeMap::<_, usize>::new();
     routes.iter().for_each(|route| *sources.entry(route.theirs.number).or_default() += 1);
     let (taken, left): (Vec<&Route>, Vec<_>) =
-        routes.iter().partition(|route| !homes.contains(&route.theirs.number) && sources[&route.theirs.number] == 1);
+        routes.iter().partition(|route| is_source_first(route) && sources[&route.theirs.number] == 1);
     if let Some(first) = left.first().filter(|_| !args.follow) {
         note(format_args!(
-            "warning: no contract is copied from {}, such as {}: the target is their first site, or keeps several in one",
+            "warning: no contract is copied from {}, such as {}: the target may be their first site, or keeps several in one",
             count(left.len(), "domain"),
             first.name
         ));
