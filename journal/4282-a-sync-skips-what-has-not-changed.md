@@ -37,6 +37,9 @@ busy machine. One run.
 | Nothing to do, three times | 0.7, 0.7, 0.7 |
 | One new version | 0.7 |
 
+The run was stopped before its sync of a whole night had ended, and so before its check that both grids agree. With 500 tenants
+such a night took 6.0 s, and that check passed.
+
 The first try, with 500 tenants, skipped nothing and took 3.7 to 6.3 s. Its marks were over a gateway's limit of 128 KiB for a
 command, and the warning went unread. Lists are now sent by size.
 
