@@ -301,6 +301,7 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 4133 [A full grid, and where the arms' time goes](4133-a-full-grid-and-where-the-arms-time-goes.md)
 - 4134 [Slow sources left the disks idle](4134-slow-sources-left-the-disks-idle.md)
 - 4310 [One source for Linux and Windows](4310-one-source-for-windows.md)
+- 4360 [Testing the client for Windows, and the hashes of small files](4360-testing-the-client-for-windows.md)
 
 ## Testing
 
