@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read the plain walker and writer ([4310](4310-one-source-for-windows.md)) and the hashes
 ([4220](4220-a-hash-for-each-small-file.md)), and tried them for about ten minutes. It used `gridvault.exe` under wine 8, the Linux program
-of 20386733, and a plain grid of 12 nodes. It found one bug, which is open.
+of 20386733, and a plain grid of 12 nodes. It found one bug, which is mended.
 
 ## A class in a pattern keeps its case
 
@@ -10,8 +10,8 @@ The manual says that the case of A to Z does not matter. But `in_either_case` co
 `--exclude src\* --exclude !src\*.[ch]` a backup keeps `util.c`, leaves out `MAIN.C`, and exits 0 with no warning. So does
 `--exclude *.[!ch]`. With `!src\*.c` both are kept. Wine has no part in it, since the pattern is matched against the listed name.
 
-[The test](../tools/known-issues/clients/windows-class-keeps-its-case.sh) failed in both of its runs, and its control passed. A cure would
-add the other case of each letter and range to the class. That was not tried.
+Its script, which is in 52c6ef15, failed in both of its runs, and its control passed. The cure, 28506534,
+adds the other case of each letter and range to the class. It has a unit test, and has not been run under wine.
 
 ## What held
 
