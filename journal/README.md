@@ -406,3 +406,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 4222 [Aged restores: what was cured, and where the time goes](4222-the-figures-of-aged-restores.md)
 - 4192 [What stands between a backup and its targets](4192-what-stands-between-a-backup-and-its-targets.md)
 - 4162 [Later nights on separate machines](4162-later-nights-on-separate-machines.md)
+- 4340 [An outside check of failover and upgrades](4340-an-outside-check-of-failover-and-upgrades.md)
