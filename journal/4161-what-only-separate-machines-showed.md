@@ -45,9 +45,11 @@ checkpoints, in the first seconds and when a round began. So the inference above
 
 **Problem.** After the restart of the second run at full size, one supernode took no writes for 45 s, while a thread of its leader ran `Tokens::issue`. That supernode keeps the tokens, and its
 leader was replaying 50,000 issues. Each summed the size of the whole table, and searched all 25,000 domains for a free number. It failed every roll call meanwhile, so the grid bore 5 to
-10 MB/s a disk. Each of its failovers would do the same, until a checkpoint. It is also why making the tokens took 107 and 143 s.
+10 MB/s a disk. Each of its failovers would do the same, until a checkpoint.
 
 The table now keeps the sum of its prefixes and the set of its domains' numbers. Both are rebuilt when it is read, so no format changes, and no answer does.
+
+**Gain.** The grid settled 30 s after its restart, where it had taken 56. I had guessed that making the tokens would be quicker too. It took 147 s, for 143.
 
 ## A disk's own reads got it called slow
 
@@ -62,3 +64,5 @@ them ahead of each sync. With 48 disks no disk has such a queue for long. With 1
 | Have all reads take turns with the commits | It was tried for clients' reads, and crowds of restores failed. |
 
 The cost: while a crowd reads a hard disk, it must be up to 17 times as slow to be found by its commits. No scenario of the simulator shows the fault, so this change has no test of its own.
+
+**It did not end the false verdicts.** The next run had 36, of disks whose commits now took 2 s ([4162](4162-later-nights-on-separate-machines.md#the-full-size-a-third-time)).

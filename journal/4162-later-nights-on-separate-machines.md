@@ -276,3 +276,119 @@ pass  restored and compared: 2209 GB (all)
 - Busiest clients (and their time for fixed work, against the median): 90% (1.21), 90% (1.02), 85% (0.99), 75% (0.94). A GB: 4.95 CPU s, of which daemons 0.00; 30.8 connections. At most 1368 sockets and a daemon of 0 MB; at least 19.7 GB free
 - Busiest coordinator (and their time for fixed work, against the median): 29% (1.12). A GB: 0.05 CPU s, of which daemons 0.02; 0.2 connections. At most 1515 sockets and a daemon of 212 MB; at least 24.6 GB free
 - Busiest arms (and their nodes' slots, of 146.3 on average): 83% (146), 68% (145), 65% (145), 63% (145)
+
+## The full size, a third time
+
+34d5703c without the three commits on `put` that came just before it, so with all of [4161](4161-what-only-separate-machines-showed.md). It is the only run at full size that began on a settled grid and
+kept the timetable, and **it is by far the worst.** The budget for machines ran out: the disks were made free at 250 s, nothing was restored, and the coordinator's record was saved before the night, so I gave it the
+night's times. The clients' generator fell behind.
+
+From the first seconds, with no fault, some arm was 100% busy while the mean was 21 to 25%. Their commits took up to 2 s, where those of the second run's took 0.1 to 0.4. 36 sound disks were called slow, and the first
+round of collection never ended. Clients opened 124 connections a GB, where they had opened 31. **The cause is not known.** Since the second run, clients' reads have stopped taking turns with commits, clients leave a late
+gateway before there is a verdict, and reads count as a disk's work. I suspect the first. The last did not end the false verdicts, and it lowers the median that disks are judged by. Each needs a run by itself.
+
+```text
+84 nodes with 1008 disks, 50000 clients, 141 machines: 59 MB/s a disk, seed 8403
+MB/s a disk: mean 14.5; each 10 s 35 14 17 18 16 15 17 18 28 20 19 18 19 21 14 7 8 7 6 4 6 6 7 7
+stalls: median 9.0 s, 99% 137.6; longest 0.0 14.1 23.0 33.1 41.6 53.1 44.9 69.7 84.1 92.0 102.1 110.9 120.8 132.1 103.3 146.5 97.9 97.3 81.0 50.4 121.3 113.9 86.4 99.9 101.9
+arms busy: mean 33%, busiest 77%, longest queue 0.2 s; busiest % each 10 s 97 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100 100
+a GB: 26.6 arm s, 2982 seeks; 1.1 arm s more in the 10 s after. Arm s/seeks/MB:
+  read container 1.9/116/145, log 2.0/217/36, checkpoint 2.2/242/43, other 1.0/120/0
+  write journal 17.2/2084/78, container 0.6/45/38, log 0.2/19/7, checkpoint 0.1/9/8, draft 0.6/31/51, folder 0.1/15/0, other 0.1/8/1
+  commit journal 0.2/27/2, draft 0.1/9/1, folder 0.2/23/1, other 0.1/8/2
+66090 backups read 3748.1 GB: 7.3% new, 3.5% sent
+generator: the worst client waited 18% for its data, and woke 9.88 s late
+full: 50% to 58%, 65% at most; at the end degraded, 166 slots moving, 817 planned
+MISS  bytes done by 250 s: 22.4% of the offer (at least 98%)
+MISS  worst 10 s: 7.1% of the offer, from 193 s (at least 70%)
+MISS  longest stall: 251.4 s (at most 5)
+MISS  terms ended: 891, and 951 for growth (at most 642, for 584 bad slots)
+MISS  afterwards: 0 failed or wrong, not settled (none, 180 s)
+MISS  restored and compared: 0 GB (all)
+```
+
+| The night and its limits | s | Counted from |
+| --- | --: | --: |
+| It took, to the last acknowledgement | 283 | 3748 GB |
+| The clients' pace | 240 | 59 MB/s for each of 1008 disks |
+| Arms, for the work that they did | 111 | 111768 arm s, with repair and collection |
+| Arms, for the bytes alone | 1.1 | 130 GB sent, written once as 12 for 9, with no seek |
+| Cores of the stores | 133 | 67007 CPU s on 504 cores |
+| Cores of the clients | 133 | 44776 CPU s on 336 cores |
+| Cores of the coordinator | 103 | 413 CPU s on 4 cores |
+
+| Finished after, s | Count | Half | 90% | Last |
+| --- | --: | --: | --: | --: |
+| Forming: machines | 141 | 8.6 | 11.5 | 12.3 |
+| Tokens: machines | 42 | 133.6 | 144.4 | 147.2 |
+| Earlier versions: machines | 42 | 287.1 | 303.2 | 327.5 |
+| Restart on hard disks: machines | 1 | 29.5 | 29.5 | 29.5 |
+| The night: machines | 42 | 267.6 | 276.8 | 283.3 |
+| The night: busy clients | 1569 | 253.1 | 258.8 | 283.3 |
+| After the kill: supernodes | 139 | 42.2 | 54.2 | 96.8 |
+| After the freeze: supernodes | 143 | 48.8 | 67.1 | never |
+| After the growth: supernodes | 911 | 53.5 | never | never |
+
+| Requests, s | Count | Typical | Slowest 1% | Worst |
+| --- | --: | --: | --: | --: |
+| A backup's longest stall | 66090 | 8.977 | 137.561 | 251.418 |
+| From its last byte to the acknowledgement | 66090 | 8.593 | 100.286 | 247.867 |
+| From when it was due to the acknowledgement | 66090 | 11.224 | 235.269 | 261.524 |
+| An arm's queue | 254688 | 0.000 | 0.122 | 0.238 |
+| A round trip between machines | 33981 | 0.004 | 0.136 | 0.806 |
+| The grid's status | 134 | 1.208 | 4.297 | 4.823 |
+| A query at a gateway (mean 0.356) | 527224 | ≤ 0.02 | ≤ 5 | ≤ 30 |
+| A write at a gateway (mean 0.873) | 227809 | ≤ 0.2 | ≤ 30 | over 30 |
+| A read at a gateway (mean 0.069) | 455170 | ≤ 0.05 | ≤ 1 | ≤ 30 |
+| A root at a gateway (mean 3.163) | 112928 | ≤ 5 | ≤ 30 | over 30 |
+
+| Cores' time | Computing | In the kernel: sockets, pipes, files | Tunnels | Stolen | Idle | The busiest machine |
+| --- | --: | --: | --: | --: | --: | --: |
+| Earlier versions: stores | 7% | 6% | 16% | 17% | 54% | 80% |
+| Earlier versions: clients | 17% | 10% | 5% | 10% | 58% | 66% |
+| Earlier versions: coordinator | 10% | 4% | 10% | 22% | 54% | 46% |
+| The night: stores | 10% | 7% | 16% | 15% | 52% | 81% |
+| The night: clients | 14% | 11% | 9% | 14% | 52% | 89% |
+| The night: coordinator | 15% | 4% | 9% | 8% | 64% | 36% |
+
+| A busy client's waiting | Share |
+| --- | --: |
+| `put` took no data | 27% |
+| For the acknowledgement | 69% |
+| For the generator | 1% |
+| For the next byte to be due, or a process to start | 3% |
+
+| From second | MB/s a disk | Commit: typical, 1% | Stall | Arms %: mean, most | Stores % | Clients % | Coordinator % | Round trip, ms | Supernodes | Terms ended | Moving | Epoch |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 0 | 35 | nan, nan | nan | 24, 97 | 39, 78 | 53, 95 | 29, 29 | 4, 58 | 1024 | 36 | 38 | 1 |
+| 10 | 14 | 7.82, 13.03 | 14.1 | 21, 100 | 34, 76 | 38, 91 | 25, 25 | 3, 49 | 1024 | 37 | 18 | 1 |
+| 20 collection | 17 | 7.75, 20.03 | 23.0 | 25, 100 | 40, 81 | 41, 91 | 27, 27 | 3, 46 | 1024 | 12 | 12 | 2 |
+| 30 | 18 | 8.45, 27.02 | 33.1 | 24, 100 | 41, 75 | 43, 90 | 32, 32 | 3, 50 | 1024 | 13 | 1 | 2 |
+| 40 starving | 16 | 8.89, 36.63 | 41.6 | 39, 100 | 56, 85 | 44, 90 | 50, 50 | 6, 159 | 1024 | 283 | 403 | 2 |
+| 50 | 15 | 9.68, 44.61 | 53.1 | 37, 100 | 52, 87 | 45, 95 | 36, 36 | 5, 214 | 1024 | 14 | 159 | 2 |
+| 60 | 17 | 6.43, 23.75 | 44.9 | 37, 100 | 46, 83 | 48, 94 | 25, 25 | 3, 145 | 1024 | 13 | 174 | 2 |
+| 70 | 18 | 5.50, 28.02 | 69.7 | 44, 100 | 54, 84 | 51, 96 | 25, 25 | 6, 140 | 1024 | 49 | 151 | 2 |
+| 80 kill | 28 | 6.40, 80.54 | 84.1 | 43, 100 | 53, 86 | 56, 94 | 27, 27 | 5, 196 | 1024 | 152 | 235 | 2 |
+| 90 | 20 | 6.38, 84.64 | 92.0 | 40, 100 | 47, 85 | 51, 95 | 22, 22 | 4, 137 | 1024 | 13 | 169 | 2 |
+| 100 | 19 | 6.76, 29.48 | 102.1 | 44, 100 | 54, 84 | 50, 94 | 21, 21 | 6, 215 | 1024 | 13 | 288 | 2 |
+| 110 | 18 | 6.98, 34.60 | 110.9 | 45, 100 | 54, 85 | 49, 96 | 29, 29 | 5, 290 | 1024 | 12 | 163 | 2 |
+| 120 | 19 | 6.73, 45.79 | 120.8 | 42, 100 | 45, 84 | 47, 94 | 34, 34 | 3, 194 | 1024 | 12 | 37 | 2 |
+| 130 | 21 | 7.04, 62.21 | 132.1 | 42, 100 | 44, 85 | 48, 92 | 33, 33 | 3, 132 | 1024 | 13 | 17 | 2 |
+| 140 freeze | 14 | 6.10, 64.30 | 103.3 | 40, 100 | 48, 86 | 47, 92 | 33, 33 | 3, 99 | 1024 | 181 | 157 | 2 |
+| 150 | 7 | 8.52, 68.10 | 146.5 | 35, 100 | 43, 83 | 46, 91 | 34, 34 | 3, 99 | 1024 | 13 | 163 | 2 |
+| 160 | 8 | 8.70, 35.73 | 97.9 | 39, 100 | 47, 85 | 54, 94 | 32, 32 | 3, 149 | 1024 | 13 | 154 | 2 |
+| 170 growth | 7 | 9.45, 35.59 | 97.3 | 41, 100 | 56, 86 | 55, 94 | 50, 50 | 6, 154 | 1024 | 91 | 264 | 2 |
+| 180 | 6 | 11.99, 42.50 | 81.0 | 38, 100 | 53, 88 | 54, 93 | 46, 46 | 5, 165 | 1024 | 97 | 206 | 2 |
+| 190 | 4 | 12.69, 31.45 | 50.4 | 37, 100 | 53, 83 | 57, 93 | 56, 56 | 6, 88 | 1024 | 124 | 210 | 2 |
+| 200 | 6 | 14.21, 36.96 | 121.3 | 37, 100 | 51, 79 | 62, 94 | 56, 56 | 6, 102 | 1024 | 112 | 165 | 2 |
+| 210 | 6 | 14.20, 56.82 | 113.9 | 39, 100 | 50, 82 | 59, 91 | 46, 46 | 5, 87 | 1024 | 108 | 168 | 2 |
+| 220 | 7 | 12.12, 48.10 | 86.4 | 37, 100 | 51, 84 | 57, 92 | 42, 42 | 5, 85 | 1024 | 139 | 223 | 2 |
+| 230 | 7 | 9.38, 53.04 | 99.9 | 36, 100 | 51, 84 | 55, 90 | 39, 39 | 5, 113 | 1024 | 149 | 200 | 2 |
+| 240 |  | 10.04, 60.46 | 101.9 | 34, 100 | 47, 82 | 51, 89 | 37, 37 | 5, 68 | 1024 | 143 | 166 | 2 |
+
+- The slowest 1%, 661 backups, ended after: growth 659, freeze 2
+- 106 were of busy clients, and 24 came from one machine, which was 48% busy
+- Busiest stores (and their time for fixed work, against the median): 82% (1.19), 72% (1.24), 70% (1.08), 67% (1.04). A GB: 16.65 CPU s, of which daemons 6.06; 28.2 connections. At most 5556 sockets and a daemon of 1444 MB; at least 10.0 GB free
+- Busiest clients (and their time for fixed work, against the median): 92% (0.95), 77% (0.98), 73% (0.88), 69% (1.00). A GB: 11.59 CPU s, of which daemons 0.00; 124.4 connections. At most 1489 sockets and a daemon of 0 MB; at least 18.2 GB free
+- Busiest coordinator (and their time for fixed work, against the median): 35% (1.07). A GB: 0.10 CPU s, of which daemons 0.04; 0.4 connections. At most 1493 sockets and a daemon of 225 MB; at least 16.2 GB free
+- Busiest arms (and their nodes' slots, of 146.3 on average): 77% (146), 71% (147), 69% (148), 66% (147)
