@@ -4,16 +4,16 @@ No quiet machine was free. These figures are from `compare` on 12 cores of a bus
 
 | | Target | Each run |
 |---|--:|---|
-| A later night's CPU, of borg's: a file | 0.33 | 0.38 |
-| A pipe | 0.38 | 0.45 |
-| New data's | 1.7 | 2.23 |
-| With a secret, of plain: new | 1.15 | 1.12 |
-| Later | 1.15 | 1.18 |
-| The rate, of 9d180e52's: new | 2 | 1.63 |
-| Later | 2 | 1.19 |
+| A later night's CPU, of borg's: a file | 0.33 | 0.38, 0.36 |
+| A pipe | 0.38 | 0.45, 0.53 |
+| New data's | 1.7 | 2.23, 2.12 |
+| With a secret, of plain: new | 1.15 | 1.12, 1.12 |
+| Later | 1.15 | 1.18, 1.18 |
+| The rate, of 9d180e52's: new | 2 | 1.63, 1.63 |
+| Later | 2 | 1.19, 1.59 |
 
-With the nodes' disks in memory, the rates were 2.8 and 1.9 times those of 9d180e52 ([4191](4191-one-stream-waited-for-its-writes.md)). So on the loop device
-it is probably its syncs that bound both programs. That was not traced.
+With the nodes' disks in memory, the rates were 2.8 and 1.9 times those of 9d180e52 ([4191](4191-one-stream-waited-for-its-writes.md)). But the machine was
+busier then, and a wide window hides the waits for a core. The runs above after the first had a calmer machine. What bounds them was not traced.
 
 **A pipe has not got worse.** Its 0.75 of borg did not come back. In one run by turns it took 1.58 CPU s/GB on a later night, and 9d180e52 took 1.72.
 
