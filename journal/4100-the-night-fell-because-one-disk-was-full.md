@@ -38,7 +38,7 @@ Those in the store and the budget are 425dda88, 84bf9f51 and d27869af. These are
 |---|---|---|
 | The fullest disks give first, and the emptiest stand in | Shares are level, but bytes differ by several points. | Unit tests only |
 | Four slots move onto a disk at once, not eight | A slot frees its old disk only once all of it has moved. | Not measured |
-| A move that is in a hurry copies nine containers at once, not three | Each copy waits in a busy disk's queue. By the moves' times, a new disk got 23 MB/s. | Not measured |
+| A move that is in a hurry copies nine containers at once, not three | Each copy waits in a busy disk's queue. By the moves' times, a new disk got 23 MB/s. | At 118 the fullest disk reached 84%, not 89. One run each ([4101](4101-what-a-failover-made-every-backup-wait-for.md#the-runs)). |
 | On nearly full disks, splits wait for moves, and count the containers that they hold twice | A split takes room, and holds up the moves. | Unit tests only |
 | A stand-in's borrowed slots count when it is to take more | It looked light, and got moves that levelled nothing: 4 terms in the roomy trial, which had 71. | With the next, 65 to 67 terms in four runs |
 | No leader leaves a node that leads no more than others that are left alone | A split made the same load count as too much. | Unit test only |

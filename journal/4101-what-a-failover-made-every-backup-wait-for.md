@@ -29,17 +29,17 @@ the log, so no hit, release or margin changes.
 
 `night timetable --rate 118` on 32 quiet cores, **one run each,** with a new seed. Each column also has other changes of the time. The cures were not run one by one.
 
-| | 2efa0bf9, the best | The planner, first surveys and rolls; an early 425dda88 | The last batch, giving way | Heartbeats, gateways; d27869af | Moves' logs, ended terms |
-|---|--:|--:|--:|--:|--:|
-| Bytes done, % | 70.7 | 93.2 | 89.0 | 97.6 | 96.9 |
-| Worst 10 s, % | 8.4 | 44.5 | 24.7 | 75.4 | 74.2 |
-| The two starved nodes are out after, s | | 2.3, 3.4 | 3.3, 4.3 | 1.1, 1.9 | 1.3, 2.6 |
-| Longest stall at the starving, s | | 5.9 | 10.0 | 4.1 | 4.3 |
-| … at the freeze | | 6.5 | 4.7 | 3.4 | 3.4 |
-| … in the growth, while no disk was full | | | | 4.1 | 1.9 |
-| … in all | 51.2 | 11.9 | 21.3 | 4.1 | 8.1 |
-| Most disks full at once | | 1 | 3 | 0 | 3 |
-| Terms ended | 67 | 65 | 67 | 65 | 66 |
+| | 2efa0bf9, the best | The planner, first surveys and rolls; an early 425dda88 | The last batch, giving way | Heartbeats, gateways; d27869af | Moves' logs, ended terms | Nine copies |
+|---|--:|--:|--:|--:|--:|--:|
+| Bytes done, % | 70.7 | 93.2 | 89.0 | 97.6 | 96.9 | 97.6 |
+| Worst 10 s, % | 8.4 | 44.5 | 24.7 | 75.4 | 74.2 | 82.8 |
+| The two starved nodes are out after, s | | 2.3, 3.4 | 3.3, 4.3 | 1.1, 1.9 | 1.3, 2.6 | |
+| Longest stall at the starving, s | | 5.9 | 10.0 | 4.1 | 4.3 | 4.3 |
+| … at the freeze | | 6.5 | 4.7 | 3.4 | 3.4 | 3.3 |
+| … in the growth, while no disk was full | | | | 4.1 | 1.9 | 2.0 |
+| … in all | 51.2 | 11.9 | 21.3 | 4.1 | 8.1 | 4.3 |
+| Most disks full at once | | 1 | 3 | 0 | 3 | 0 |
+| Terms ended | 67 | 65 | 67 | 65 | 66 | 66 |
 
 ## What failed
 

@@ -395,6 +395,7 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 4041 [The night after the first changes to disks, batches and slow nodes](4041-the-night-after-the-first-changes.md)
 - 4100 [The night fell because one disk was full](4100-the-night-fell-because-one-disk-was-full.md)
 - 4101 [What a failover made every backup wait for](4101-what-a-failover-made-every-backup-wait-for.md)
+- 4102 [Where the timetable's time goes](4102-where-the-timetables-time-goes.md)
 - 4160 [The night on separate machines](4160-the-night-on-separate-machines.md)
 - 4191 [One stream waited for its writes](4191-one-stream-waited-for-its-writes.md)
 - 4280 [A backup turns to a standby](4280-a-backup-turns-to-a-standby.md)
