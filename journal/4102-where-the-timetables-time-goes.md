@@ -3,19 +3,19 @@
 `scripts/bench/night timetable`, after [4100](4100-the-night-fell-because-one-disk-was-full.md) and [4101](4101-what-a-failover-made-every-backup-wait-for.md). It ran
 on one quiet machine of 32 cores, with 48 emulated disks, a new seed each time, and the profile `everyday`. These are all the runs of these commits.
 
-| | 6bedf9a8 at 59 | Again | 6bedf9a8 at 118 | Mark |
-|---|--:|--:|--:|--:|
-| Seed | 131576060405 | 277502813707 | 732048819250 | |
-| Bytes done, % | 100.0 | 100.0 | **97.6** | 98 |
-| Worst 10 s, % | 90.2 | 92.5 | 82.8 | 70 |
-| Longest stall, s | 4.9 | 2.6 | 4.3 | 5 |
-| Terms ended; and for growth | 66; 102 | 66; 108 | 66; 109 | 70 |
-| Failed or wrong, of 73 GB restored; settled after, s | 0; 1 | 0; 0 | 0; 4 | 0; 180 |
-| A backup's longest stall: typical; slowest 1%, s | 0.4; 2.3 | 0.4; 1.5 | 0.8; 2.6 | |
-| The longest at the starving; the kill; the freeze; in the growth, s | 4.9; 1.1; 1.9; 1.7 | 2.6; 1.3; 2.5; 1.6 | 4.3; 2.7; 3.3; 2.0 | |
-| Arms busy: mean; the busiest, % | 40; 55 | 40; 51 | 68; 86 | |
-| Cores busy, % | 37 | 40 | 74 | |
-| The fullest disk, at most, % | 84 | 84 | 84 | |
+| | 6bedf9a8 at 59 | Again | 23301aa5 at 59 | 6bedf9a8 at 118 | Mark |
+|---|--:|--:|--:|--:|--:|
+| Seed | 131576060405 | 277502813707 | 529201489918 | 732048819250 | |
+| Bytes done, % | 100.0 | 100.0 | 100.0 | **97.6** | 98 |
+| Worst 10 s, % | 90.2 | 92.5 | 92.5 | 82.8 | 70 |
+| Longest stall, s | 4.9 | 2.6 | 4.9 | 4.3 | 5 |
+| Terms ended; and for growth | 66; 102 | 66; 108 | 64; 107 | 66; 109 | 70 |
+| Failed or wrong, of 73 GB restored; settled after, s | 0; 1 | 0; 0 | 0; 2 | 0; 4 | 0; 180 |
+| A backup's longest stall: typical; slowest 1%, s | 0.4; 2.3 | 0.4; 1.5 | 0.5; 1.6 | 0.8; 2.6 | |
+| The longest at the starving; the kill; the freeze; in the growth, s | 4.9; 1.1; 1.9; 1.7 | 2.6; 1.3; 2.5; 1.6 | 4.9; 1.3; 2.1; 1.6 | 4.3; 2.7; 3.3; 2.0 | |
+| Arms busy: mean; the busiest, % | 40; 55 | 40; 51 | 40; 53 | 68; 86 | |
+| Cores busy, % | 37 | 40 | 37 | 74 | |
+| The fullest disk, at most, % | 84 | 84 | 83 | 84 | |
 
 ## The night and its limits
 
