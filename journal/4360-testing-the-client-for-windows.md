@@ -11,7 +11,7 @@ The manual says that the case of A to Z does not matter. But `in_either_case` co
 `--exclude *.[!ch]`. With `!src\*.c` both are kept. Wine has no part in it, since the pattern is matched against the listed name.
 
 Its script, which is in 52c6ef15, failed in both of its runs, and its control passed. The cure, 28506534,
-adds the other case of each letter and range to the class. It has a unit test, and has not been run under wine.
+adds the other case of each letter and range to the class. It has a unit test. Under wine the script passes with it, and fails without.
 
 ## What held
 
