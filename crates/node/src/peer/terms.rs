@@ -4,7 +4,7 @@
 //! peers, which then refuse its batches, and has them adopt the longest of their logs (R5). A leader asks a quorum of
 //! peers to confirm its term before it answers a lookup (R7).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridvault_platform::Host;
 use gridvault_protocol::{
@@ -132,8 +132,16 @@ impl Terms {
         }
 
         self.keep_old_files(map, supernode).await?;
-        let holders = Shard::all_of(supernode).map(|shard| shard.holder);
-        let sources: Vec<_> = holders.filter_map(|holder| Some((holder, map.endpoint(holder.node)?.into()))).collect();
+        // Only the peers of a term that is handed over get its closing batch. While that is on its way, to ask any other
+        // holder would mean waiting for one that is sidelined or frozen.
+        let holders = match &supernode.predecessor {
+            Some(before) => {
+                Vec::from_iter(BTreeSet::from_iter(before.slots.iter().chain(&supernode.slots).map(|it| it.owner)))
+            }
+            None => Vec::from_iter(Shard::all_of(supernode).map(|shard| shard.holder)),
+        };
+        let sources: Vec<_> =
+            holders.into_iter().filter_map(|holder| Some((holder, map.endpoint(holder.node)?.into()))).collect();
         self.catch_up.copy_through(replica, shard.holder, supernode.start, &sources).await?;
 
         // Batches past the term's start were never acknowledged, and are cut off (R5).

@@ -1,11 +1,12 @@
-//! R10: every commit of a grid waits for the roll call, so a new term passes it as soon as it soundly can.
+//! R10: every commit of a grid waits for the roll call, so a new term opens and passes it as soon as it soundly can.
 
 use std::time::Duration;
 
+use gridvault_api::AdminCommand;
 use gridvault_block::Compressed;
-use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
-    peer::{Fill, TakeInventory},
+    peer::{Compare, Fill, TakeInventory},
     roll_call::RollCall,
 };
 use tokio::time::Instant;
@@ -73,4 +74,24 @@ fn a_roll_call_waits_for_no_holder_of_a_supernode_whose_leader_has_not_vouched()
     // The first asks again for a while, since the supernode may be about to pass.
     take_roll().unwrap();
     assert!(take_roll().unwrap() < Duration::from_secs(1));
+}
+
+#[test]
+fn a_slot_that_moves_waits_for_no_frozen_holder_of_another() {
+    let grid = SimGrid::new(7, Shape { nodes: 15, ..Shape::default() });
+    grid.back_up("monday", &grid.data(20_000));
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.inject_disk_fault(&peers[5..6], DiskFault::Sluggish(300));
+    while grid.supernode().term == term {
+        grid.back_up("tuesday", &grid.data(20_000));
+    }
+    grid.calm();
+    grid.settle();
+    // The new owner asks before any peer has the closing batch.
+    let (sidelined, term) = (peers[5].clone(), grid.supernode().term);
+    grid.hold(Leg::Request, move |to, _: Compare| to == sidelined);
+    grid.inject_disk_fault(&grid.peers(), DiskFault::Sluggish(20));
+    grid.execute(AdminCommand::Drain { node: peers[7].clone() });
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    assert!(grid.finish(grid.begin_timed_back_up("wednesday")) < Duration::from_millis(1800));
 }
