@@ -20,7 +20,7 @@ use gridvault_protocol::{
     roll_call::{Presence, Roll, Tally},
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Fault, rpc::requests};
 
@@ -130,7 +130,8 @@ where
         let map = newest();
         let call = |node, heard| ask(node, RollCall { map: map.id(), only: None, heard, patience });
         tally.forget_terms();
-        let unproven = ask_once(&roll.failed.supernodes(&map), &mut tally, call).await;
+        let has_ended = |it: &Supernode| newest().supernodes.get(&it.prefix).is_none_or(|now| now.term != it.term);
+        let unproven = ask_once(&roll.failed.supernodes(&map), &mut tally, call, has_ended).await;
         roll.failed = Region::around(unproven.iter().map(|supernode| supernode.prefix));
         roll.knows_of_a_loss = unproven.iter().any(|supernode| tally.is_ruled_out(supernode));
         for it in &unproven {
@@ -160,15 +161,16 @@ where
         let disks = holders.filter(|holder| holder.node == node).map(|holder| holder.disk).collect();
         ask(node, RollCall { map: map.id(), only: Some(disks), heard, patience: READ_EVERY + FIRST_PATIENCE })
     };
-    ask_once(supernodes, &mut Tally::default(), call).await.is_empty()
+    ask_once(supernodes, &mut Tally::default(), call, |_| false).await.is_empty()
 }
 
 /// Asks each node of the supernodes, and returns those that have not passed. `ask` is given the node's mounts that have
-/// been heard.
+/// been heard. No answer is waited for on behalf of a term that `has_ended`, since its leader may be why it has.
 async fn ask_once<'m, F>(
     supernodes: &[&'m Supernode],
     tally: &mut Tally,
     ask: impl Fn(NodeId, Vec<Mount>) -> F,
+    has_ended: impl Fn(&Supernode) -> bool,
 ) -> Vec<&'m Supernode>
 where
     F: Future<Output = Result<Presence, Fault>>,
@@ -180,11 +182,14 @@ where
     let mut answers: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
     // No node is waited for once every supernode is decided. The holders of one that has failed are likely to be late.
     let mut decided = 0;
-    while decided < supernodes.len()
-        && let Some((node, answer)) = answers.next().await
-    {
-        answer.into_iter().for_each(|presence| tally.note(node, presence));
-        decided += supernodes[decided..].iter().take_while(|it| tally.passes(it) || tally.has_failed(it)).count();
+    while decided < supernodes.len() {
+        match timeout(ASK_AGAIN_AFTER, answers.next()).await {
+            Ok(Some((node, answer))) => answer.into_iter().for_each(|presence| tally.note(node, presence)),
+            Ok(None) => break,
+            Err(_) => {}
+        }
+        let is_decided = |it: &&&Supernode| tally.passes(it) || tally.has_failed(it) || has_ended(it);
+        decided += supernodes[decided..].iter().take_while(is_decided).count();
     }
     supernodes.iter().copied().filter(|supernode| !tally.passes(supernode)).collect()
 }
