@@ -57,6 +57,12 @@ use crate::{
 
 /// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
 const FILLS_AT_ONCE: usize = 3;
+/// So many [quick copies](Filler::is_a_quick_copy) count as one fill.
+const COPIES_A_FILL: usize = 3;
+/// A disk with this much room cannot run short by the copies that are under way.
+const ROOMY_PERCENT: u8 = 25;
+/// A previous owner that has answered so lately is taken to be up.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 /// Longer than a step of a fill waits for other disks.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(60);
 
@@ -304,7 +310,7 @@ impl Filler {
             checks: checks.clone(),
             sweeper: sweeper.clone(),
             step_bytes: 2 * node.config.limits.piece_bytes,
-            turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)),
+            turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE * COPIES_A_FILL)),
             file_locks: Locks::new(),
             requests: Locks::new(),
             progress: Progress { last_step: Mutex::new(Instant::now()), waiting: Arc::default() },
@@ -329,7 +335,9 @@ impl Filler {
         let rewrite = request.sources().any(|source| source != container);
         // The budget is spent before the lock is taken: a scrub may wait for its budget as long as any repair runs, and
         // must not hold a repair up (R13).
-        let _turn = self.take_turn(&shard, (length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await?;
+        let permits = if !rewrite && self.is_a_quick_copy(&request) { 1 } else { COPIES_A_FILL };
+        let bytes = (length as usize).saturating_mul(1 + usize::from(rewrite));
+        let _turn = self.take_turn(&shard, permits, bytes, urgency).await?;
         let lock = self.file_locks.lock_of(own_file(&shard, container));
         let _lock = lock.lock().await;
         let (supernode, pass) = (self.claims.claim(&shard).await?, scrub_pass(&self.map));
@@ -498,14 +506,35 @@ impl Filler {
         }
     }
 
+    /// Whether the fill is part of a move that somebody waits for, onto a disk with room. It spends nearly all its time in the
+    /// queue of a busy previous owner, so three at once would leave a new disk idle while the old ones fill up.
+    fn is_a_quick_copy(&self, &Fill { shard, container, urgency, .. }: &Fill) -> bool {
+        let Ok(map) = self.map.current() else { return false };
+        let slot = supernode_of(&map, &shard).ok().and_then(|it| it.slots.get(usize::from(shard.slot)));
+        let source = slot.and_then(|slot| slot.previous_owners.last().filter(|_| slot.moved_from.is_some()));
+        urgency > Urgency::Deferrable
+            && source.is_some_and(|it| {
+                self.rpc.has_answered_within(it.node, ANSWERED_WITHIN) && !self.rpc.is_avoided(it.node)
+            })
+            && self.store.free_percent() >= ROOMY_PERCENT
+            && container_file(&self.store.volume, shard.prefix, container, shard.slot).is_none()
+    }
+
     /// Waits for a turn and for the budget, however long that takes, unless the term ends. A rewrite needs all 12
     /// owners, so one that gave up would waste the work of the rest. Each leader has only a few fills under way.
-    async fn take_turn(&self, shard: &Shard, bytes: usize, urgency: Urgency) -> Result<SemaphorePermit<'_>, Fault> {
-        if self.turns[urgency as usize].available_permits() == 0 {
+    async fn take_turn(
+        &self,
+        shard: &Shard,
+        permits: usize,
+        bytes: usize,
+        urgency: Urgency,
+    ) -> Result<SemaphorePermit<'_>, Fault> {
+        if self.turns[urgency as usize].available_permits() < permits {
             self.progress.check()?;
         }
         let turn = async {
-            let turn = self.turns[urgency as usize].acquire().await.map_err(|_| Fault::Misdirected)?;
+            let turn =
+                self.turns[urgency as usize].acquire_many(permits as u32).await.map_err(|_| Fault::Misdirected)?;
             self.progress.spend(&self.budget, bytes, urgency).await;
             self.store.rest(urgency).await;
             Ok(turn)
