@@ -83,8 +83,8 @@ pub struct Slowness {
 /// How long a heartbeat may take just now.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Allowance {
-    /// Beyond this its node is asked again at once, and is no stand-in for a moment.
-    unnoticed: Duration,
+    /// Beyond this its node is asked again at once.
+    usual: Duration,
     /// Beyond this it counts towards a verdict.
     allowed: Duration,
 }
@@ -116,10 +116,12 @@ impl Detector {
         // The mean is slow to rise when all nodes turn late at once.
         let usual_worst = median(|_, node| node.idle_delays.max());
         let allowed = self.latency.stretch(SLOW_HEARTBEAT) + SLOW_FACTOR * heartbeat;
+        let usual = (allowed / 4).max(2 * usual_worst);
+        // Beyond `unnoticed`, a node is no stand-in for a moment.
         let [unnoticed, allowed] = [allowed / 4, allowed].map(|it| it.max(2 * SLOW_FACTOR * usual_worst));
         let exceeds = |delay: Duration, allowance, usual| delay.saturating_sub(allowance) / SLOW_FACTOR > usual;
 
-        let mut slowness = Slowness { allowance: Allowance { unnoticed, allowed }, ..Slowness::default() };
+        let mut slowness = Slowness { allowance: Allowance { usual, allowed }, ..Slowness::default() };
         for (holder, Timing { typical, stalled_for, read, commit: own_commit, .. }, node) in disks() {
             slowness.late.extend(was_late(node, unnoticed).then_some(holder));
             if is_starved(node, allowed, now) {
@@ -215,7 +217,7 @@ impl Detector {
     /// after that pause its next turn may be just about due. One that is asked again at once shows its whole wait.
     pub fn asks_again_soon(&self, node: NodeId, now: Duration) -> bool {
         let newest = self.nodes.get(&node).and_then(|it| it.idle_delays.newest_first().next());
-        newest.zip(self.allowance).is_some_and(|(delay, allowance)| delay > allowance.unnoticed)
+        newest.zip(self.allowance).is_some_and(|(delay, allowance)| delay > allowance.usual)
             && !self.disks_of(node).any(|(_, disk)| disk.is_an_offender(now))
     }
 
