@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use gridvault_api::{Error, Root};
 use gridvault_client::{MemoryCache, Options, PutOptions};
+use tokio::time::timeout;
 
 use crate::{
-    grid::{Fault, Grid},
+    grid::{Fault, Grid, WINDOW_BYTES},
     ledger, noise, put,
     secrets::sealing,
     slow_links::Link,
@@ -84,5 +85,34 @@ async fn a_fast_stream_goes_to_its_leaders_unless_they_are_out_of_reach_or_not_t
         assert!(direct.iter().all(|(name, blocks)| (blocks[0].address.home().0[0] < 128) == (name == "low")));
         assert_eq!(direct.len() >= 6, discover && is_in_reach);
         assert_eq!(direct.is_empty(), !(discover && is_in_reach));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_file_on_a_quick_grid_has_more_than_its_window_in_flight() {
+    let data = Bytes::from(noise("file", 20 * WINDOW_BYTES));
+    for (is_file, write_ms) in [(true, 100), (true, 1000), (false, 100)] {
+        let (grid, options, file) = (grouped(), PutOptions::default(), data.clone());
+        grid.state().write_time = Duration::from_millis(write_ms);
+        let (client, key, progress) = (grid.client(), ledger(), options.progress.clone());
+        let read =
+            move |at: u64, bytes| Ok(file.slice(file.len().min(at as usize)..file.len().min(at as usize + bytes)));
+        let mut putting = match is_file {
+            true => client.put_seekable(&key, read, options).boxed(),
+            false => client.put_bytes(&key, data.clone(), options).boxed(),
+        };
+        let mut most = 0;
+        let stored = loop {
+            let Ok(stored) = timeout(Duration::from_millis(10), &mut putting).await else {
+                let state = grid.state();
+                let blocks = state.blocks.values().map(|(block, _)| block.compressed.bytes.len() as u64);
+                most = most.max(progress.new_bytes().saturating_sub(blocks.sum()) as usize);
+                continue;
+            };
+            break stored.unwrap();
+        };
+        assert!(client.get_bytes(&stored.root).await.unwrap() == data);
+        let windows = if is_file && write_ms == 100 { 2 } else { 1 };
+        assert_eq!(most.div_ceil(WINDOW_BYTES), windows, "{most} bytes");
     }
 }
