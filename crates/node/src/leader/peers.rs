@@ -37,6 +37,8 @@ use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 /// Twice in this time, a peer that has not answered a request is asked whether it is still at work on it.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+/// The last three peers are asked to confirm a term only if the first nine have not done so in this time.
+const HEDGE_AFTER: Duration = Duration::from_millis(10);
 
 pub struct Peers {
     pub coordinators: Arc<CoordinatorLink>,
@@ -210,8 +212,15 @@ impl Peers {
                 return Some(());
             }
             let number = self.confirmations_begun.fetch_add(1, Relaxed) + 1;
-            let ask = async |shard: Shard| self.rpc.ask(shard.holder.node, &Confirm(shard), timeout).await;
-            let mut answers: FuturesUnordered<_> = self.shards.map(ask).into_iter().collect();
+            // The peers take turns at being last, so that each is soon asked.
+            let ask = async |place: usize| {
+                if place >= QUORUM {
+                    tokio::time::sleep(HEDGE_AFTER).await;
+                }
+                let shard = self.shards[(place + number as usize * (SLOTS - QUORUM)) % SLOTS];
+                self.rpc.ask(shard.holder.node, &Confirm(shard), timeout).await
+            };
+            let mut answers: FuturesUnordered<_> = (0..SLOTS).map(ask).collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
                 match answers.next().await? {
