@@ -185,8 +185,9 @@ pub enum AdminCommand {
         name: String,
         program: crate::Program,
     },
-    /// The feature of [`Level::TRIAL`]. It only counts how often it was given.
-    Trial,
+    /// No level has this command. It keeps the numbers of those that follow.
+    #[serde(rename = "trial")]
+    Unused,
     Sites(crate::SiteCommand),
 }
 
@@ -235,7 +236,7 @@ impl AdminCommand {
     /// The first level that has the command. Maps and logs store commands, as audit events.
     pub fn level(&self) -> Level {
         match self {
-            Self::Trial => Level::TRIAL,
+            Self::Unused => Level(u8::MAX),
             _ => Level::FIRST,
         }
     }

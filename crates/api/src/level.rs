@@ -15,15 +15,14 @@ pub struct Level(pub u8);
 impl Level {
     /// The first level. The disk formats before it have the lower numbers.
     pub const FIRST: Self = Self(12);
-    /// The lower of this release's two levels. The first release that has levels has only one.
-    pub const OLDEST: Self = Self(12);
-    pub const NEWEST: Self = Self(12);
-    /// The level of [`Program::trial`]. No release will have its number, so none can misread a grid that is at it.
-    pub const TRIAL: Self = Self(255);
+    pub const THIRTEEN: Self = Self(13);
+    /// The lower of this release's two levels.
+    pub const OLDEST: Self = Self::FIRST;
+    pub const NEWEST: Self = Self::THIRTEEN;
 
     /// Whether this code can decode what was stored at the level.
     pub fn is_known(self) -> bool {
-        (Self::FIRST..=Self::NEWEST).contains(&self) || self == Self::TRIAL
+        (Self::FIRST..=Self::NEWEST).contains(&self)
     }
 }
 
@@ -56,12 +55,6 @@ impl Default for Program {
 }
 
 impl Program {
-    /// A stand-in for the release after this one, with which upgrades are tested (journal 4251). Its level changes a
-    /// message, a record, a rule, the map and a file, and adds a command. Search for `TRIAL` to see how each is done.
-    pub fn trial(self) -> Self {
-        Self { release: format!("the trial after {}", self.release), oldest: self.newest, newest: Level::TRIAL }
-    }
-
     pub fn speaks(&self, level: Level) -> bool {
         level == self.oldest || level == self.newest
     }
@@ -148,11 +141,11 @@ mod tests {
     #[test]
     fn r26_a_level_is_refused_with_the_name_of_each_daemon_that_may_not_speak_it() {
         let daemon = |name: &str, program| Daemon { kind: DaemonKind::Node, name: name.into(), program };
-        let (old, new) = (Some(Program::default()), Some(Program::default().trial()));
+        let (old, new) = (Some(Program { newest: Level::OLDEST, ..Program::default() }), Some(Program::default()));
         let daemons = [daemon("a", new), daemon("b", old.clone()), daemon("c", None), daemon("d", old)];
-        assert_eq!(check_all_speak(Level::TRIAL, &daemons[..1]), Ok(()));
-        assert!(check_all_speak(Level::TRIAL, &daemons[..2]).unwrap_err().to_string().ends_with("level 255: b"));
-        let refusal = check_all_speak(Level::TRIAL, &daemons).unwrap_err().to_string();
-        assert!(refusal.contains("level 255: b, d. Start") && refusal.ends_with("grid: c"), "{refusal}");
+        assert_eq!(check_all_speak(Level::NEWEST, &daemons[..1]), Ok(()));
+        assert!(check_all_speak(Level::NEWEST, &daemons[..2]).unwrap_err().to_string().ends_with("level 13: b"));
+        let refusal = check_all_speak(Level::NEWEST, &daemons).unwrap_err().to_string();
+        assert!(refusal.contains("level 13: b, d. Start") && refusal.ends_with("grid: c"), "{refusal}");
     }
 }

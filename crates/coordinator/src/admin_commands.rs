@@ -233,10 +233,7 @@ fn apply_command(
             shared.coordinator.raise_level(map, watch, *level)?;
             AdminReply::Level(map.level)
         }
-        AdminCommand::Trial => {
-            map.trials += 1;
-            AdminReply::Done
-        }
+        AdminCommand::Unused => return Err(Error::Invalid("there is no such command".into()).into()),
         AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
         AdminCommand::Erase { audit } => {
             let reply = Schedule::request_collection(map, *audit);

@@ -18,7 +18,7 @@ use crate::{
     map::{DiskId, Holder, Position, Term},
     migrate::{Record10, Record11, UntypedRecord},
     prefix::Prefix,
-    state::{Decision, Hint, JobChange, State, Tokens},
+    state::{Decision, Hint, JobChange, Tokens},
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -191,30 +191,19 @@ pub enum Record {
     Trail(crate::state::TrailChange),
     /// From the next batch on, the log has this level's records, and is replayed by its rules (R26).
     Level(Level),
-    /// [`Self::Root`] as the trial level has changed it.
-    TrialRoot { epoch: Epoch, decision: Box<Decision> },
 }
 
 /// All the disks that may have had fragments of a block, each with its slot.
 pub type PossibleHolders = Arc<[(u8, DiskId)]>;
 
 impl Record {
-    /// The record of a decision, in the log of this state.
-    pub fn of_decision(decision: Decision, state: &State) -> Self {
-        match state.level {
-            Level::TRIAL => Self::TrialRoot { epoch: state.epoch(), decision: decision.into() },
-            _ => Self::Root(decision.into()),
-        }
-    }
-
     pub fn is_a_decision(&self) -> bool {
-        matches!(self, Self::Root(_) | Self::TrialRoot { .. })
+        matches!(self, Self::Root(_))
     }
 
     /// The level that a log must have taken before it may have this record.
     pub fn level(&self) -> Level {
         match self {
-            Self::TrialRoot { .. } => Level::TRIAL,
             Self::AuditEvents(events) => events.iter().map(AuditEvent::level).max().unwrap_or_default(),
             _ => Level::FIRST,
         }
@@ -230,7 +219,6 @@ impl Record {
         matches!(
             self,
             Self::Root(_)
-                | Self::TrialRoot { .. }
                 | Self::Root11(_)
                 | Self::Root10(_)
                 | Self::UntypedRoot(_)

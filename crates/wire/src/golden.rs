@@ -1,6 +1,5 @@
 //! R26: every kind of request and reply, every record, and the map are as their level has them.
 
-use gridvault_api::Level;
 use gridvault_golden::Golden;
 use gridvault_protocol::{
     checkpoint::Checkpoint,
@@ -14,10 +13,8 @@ use gridvault_protocol::{
 use crate::{Fault, Request, access, control, jobs, leader, levels, names, peer, roll_call, round, trails, usage};
 
 pub fn add<R: Request>(golden: &mut Golden) {
-    if R::LEVEL != Level::TRIAL {
-        golden.add::<R>(&format!("Kind {:03} of level {}", R::KIND, R::LEVEL));
-        golden.add::<Result<R::Reply, Fault>>(&format!("Kind {:03}'s reply", R::KIND));
-    }
+    golden.add::<R>(&format!("Kind {:03} of level {}", R::KIND, R::LEVEL));
+    golden.add::<Result<R::Reply, Fault>>(&format!("Kind {:03}'s reply", R::KIND));
 }
 
 #[test]

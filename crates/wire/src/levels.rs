@@ -1,18 +1,15 @@
 //! Messages about the grid's [`Level`], and the programs that its daemons run (R26).
 
-use std::sync::Arc;
-
-use gridvault_api::{Daemon, Grant, Level, Program, Root, RootRequest};
-use gridvault_protocol::map::{Holder, Leader};
+use gridvault_api::{Daemon, Level, Program};
+use gridvault_protocol::map::Holder;
 use serde::{Deserialize, Serialize};
 
-use crate::{leader::WriteRoot, rpc::requests};
+use crate::rpc::requests;
 
 requests! {
     240: AwaitLevel => (), on Background;
     241: AskDaemons => Vec<Daemon>, on Background;
     242: NoteEndpoint => (), on Background;
-    255: TrialWriteRoot => Option<Root>, on Ask, since Level::TRIAL;
 }
 
 /// Asks a peer to reply once its disk bears the level, so that no program which lacks that will mount the disk. It fails
@@ -32,24 +29,4 @@ pub struct AskDaemons;
 pub struct NoteEndpoint {
     pub name: String,
     pub program: Program,
-}
-
-/// [`WriteRoot`] as the trial level has changed it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TrialWriteRoot {
-    request: RootRequest,
-    by: Arc<Grant>,
-    leader: Leader,
-}
-
-impl From<WriteRoot> for TrialWriteRoot {
-    fn from(WriteRoot { leader, by, request }: WriteRoot) -> Self {
-        Self { request, by, leader }
-    }
-}
-
-impl From<TrialWriteRoot> for WriteRoot {
-    fn from(TrialWriteRoot { request, by, leader }: TrialWriteRoot) -> Self {
-        Self { leader, by, request }
-    }
 }

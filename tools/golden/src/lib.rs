@@ -42,7 +42,7 @@ impl Golden {
             sampler.shapes.iter().for_each(|(shape, bytes)| self.note(shape, bytes));
             for (at, met) in sampler.enums.iter().enumerate().filter(|(_, met)| self.explored.insert(met.name)) {
                 let choices = || sampler.enums[..at].iter().map(|before| before.chosen);
-                let others = (0..).zip(met.variants).skip(1).filter(|(_, name)| !name.starts_with("Trial"));
+                let others = (0..).zip(met.variants).skip(1).filter(|(_, name)| **name != "Unused");
                 scripts.extend(others.map(|(other, _)| Vec::from_iter(choices().chain([other]))));
             }
         }

@@ -63,6 +63,8 @@ pub struct Shape {
     /// Off by default, since most tests' replies are quick. Set it to test slow restores, such as the crowds of
     /// journal 215. The gain was not measured.
     pub replies_trickle: bool,
+    /// Whether the release before this one forms the grid, which then has the lower level.
+    pub begins_on_the_old_release: bool,
 }
 
 /// The default is one supernode with tiny containers and checkpoints. It splits, collects garbage and rebuilds only
@@ -89,6 +91,7 @@ impl Default for Shape {
             leaf_bytes: 256,
             hardware: None,
             replies_trickle: false,
+            begins_on_the_old_release: false,
         }
     }
 }
@@ -139,11 +142,11 @@ impl Grid {
             world.wires.observe(move |request, reply| grid.upgrade().iter().for_each(|it| it.overhear(request, reply)));
             Self {
                 world: world.clone(),
+                releases: Releases::new(shape.begins_on_the_old_release).into(),
                 shape,
                 registry,
                 transcript,
                 caches: Caches::default(),
-                releases: Mutex::default(),
                 salt,
                 machines,
                 known,
@@ -459,7 +462,8 @@ impl Grid {
             }
             Err(error) => {
                 tracing::warn!("cannot start: {error}");
-                if error.kind() == std::io::ErrorKind::Unsupported && error.to_string().contains("version 255") {
+                let newest = format!("version {}", gridvault_api::Level::NEWEST);
+                if error.kind() == std::io::ErrorKind::Unsupported && error.to_string().contains(&newest) {
                     self.note_refusal(name);
                 }
                 process.strike(ProcessFault::Kill);

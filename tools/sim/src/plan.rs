@@ -232,6 +232,7 @@ impl Plan {
         // The second grid has only one release.
         plan.themes.retain(|theme| *theme != Theme::FullDisks);
         plan.themes.push(Theme::Upgrades);
+        plan.shape.begins_on_the_old_release = true;
         plan
     }
 

@@ -1,5 +1,5 @@
-//! R26: which release each machine runs, and the checks that nothing of a level appears before its time. The new release
-//! is [`Program::trial`].
+//! R26: which release each machine runs, and the checks that nothing of a level appears before its time. The old release
+//! is this code, told that it speaks only the lower level.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -18,8 +18,14 @@ use crate::{Check, grid::Grid, world::ProcessFault};
 /// An operator takes this long to see that an old program has refused to run, and to install the new one.
 const NOTICED_AFTER: Duration = Duration::from_secs(2);
 
+pub fn old_program() -> Program {
+    Program { newest: Level::OLDEST, ..Program::default() }
+}
+
 #[derive(Default)]
 pub struct Releases {
+    /// Whether machines have the old release at first.
+    begin_old: bool,
     /// The machines that have been given a release, and whether that is the new one.
     installed: BTreeMap<String, bool>,
     /// An operator has tried to finish the upgrade, and so gives any further machine the new release.
@@ -31,14 +37,18 @@ pub struct Releases {
 }
 
 impl Releases {
+    pub fn new(begin_old: bool) -> Self {
+        Self { begin_old, ..Self::default() }
+    }
+
     /// What the machine runs from its next start on.
     pub fn program_of(&mut self, name: &str) -> Program {
-        let is_new = *self.installed.entry(name.into()).or_insert(self.is_finishing);
-        if is_new { Program::default().trial() } else { Program::default() }
+        let is_new = *self.installed.entry(name.into()).or_insert(self.is_finishing || !self.begin_old);
+        if is_new { Program::default() } else { old_program() }
     }
 
     pub fn note_map(&mut self, map: &Map) {
-        self.is_raised |= map.level == Level::TRIAL;
+        self.is_raised |= map.level == Level::NEWEST;
     }
 }
 
@@ -73,7 +83,7 @@ impl Grid {
     /// A request has been handled.
     pub(crate) fn check_level_of_request(&self, request: &[u8]) -> Check {
         match request {
-            &[level, kind, ..] if Level(level) == Level::TRIAL && !self.releases.lock().is_raised => {
+            &[level, kind, ..] if Level(level) == Level::NEWEST && !self.releases.lock().is_raised => {
                 Err(format!("R26: a request of the kind {kind} was sent before the upgrade was finished"))
             }
             _ => Ok(()),
@@ -82,18 +92,18 @@ impl Grid {
 
     /// A peer has answered that it has a batch. If that is of the new level, no old program may mount the disk.
     pub(crate) fn check_level_of_batch(&self, Append { shard, manifest, .. }: &Append) -> Check {
-        if !self.releases.lock().installed.values().any(|is_new| *is_new) {
+        if !self.shape.begins_on_the_old_release {
             return Ok(());
         }
         let Ok(Manifest { records, link }) = frame::decode(manifest) else { return Ok(()) };
-        let is_new = |record: &Record| record.level() == Level::TRIAL || matches!(record, Record::Level(_));
+        let is_new = |record: &Record| record.level() == Level::NEWEST || matches!(record, Record::Level(_));
         if !records.iter().any(is_new) {
             return Ok(());
         }
         let node = self.map().and_then(|map| Some(map.nodes.get(&shard.holder.node)?.info.name.clone()));
         let disks = node.filter(|node| self.nodes().contains(node)).map(|node| self.disks(&node)).unwrap_or_default();
         let mut disks = disks.iter().filter_map(|disk| Inspector::open(disk.durable_copy()).ok());
-        match disks.any(|disk| disk.id() == Some(shard.holder.disk) && disk.level() == Some(Level::FIRST)) {
+        match disks.any(|disk| disk.id() == Some(shard.holder.disk) && disk.level() == Some(Level::OLDEST)) {
             true => Err(format!("R26: {shard:?} has taken {link:?}, of the new level, on a disk that bears the old")),
             false => Ok(()),
         }

@@ -7,7 +7,7 @@ use gridvault_protocol::{frame, manifest::Manifest, manifest::Record};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{levels::AwaitLevel, peer::Append};
 
-const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::TRIAL };
+const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::NEWEST };
 const SOME_SECONDS: Duration = Duration::from_secs(10);
 
 fn all(grid: &SimGrid) -> Vec<String> {
@@ -16,7 +16,7 @@ fn all(grid: &SimGrid) -> Vec<String> {
 
 /// Every machine runs the new release, and the grid has a backup.
 fn rolled_forward(seed: u64, shape: Shape) -> SimGrid {
-    let grid = SimGrid::new(seed, shape);
+    let grid = SimGrid::new(seed, Shape { begins_on_the_old_release: true, ..shape });
     grid.back_up("before", &grid.data(20_000));
     grid.install_release(&all(&grid), true);
     grid.settle();
@@ -50,8 +50,7 @@ fn r26_the_new_release_writes_only_the_old_level_and_so_can_be_rolled_back() {
     grid.back_up("on the new release", &grid.data(60_000));
     assert_eq!(["a", "b", "c"].map(|name| create_token(&grid, name)), [1, 2, 3]);
     grid.collect();
-    assert!(grid.try_execute(AdminCommand::Trial).unwrap_err().contains("upgrade --finish"));
-    grid.peers().iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::FIRST); 3]));
+    grid.peers().iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::OLDEST); 3]));
 
     let before = tokens(&grid);
     grid.install_release(&all(&grid), false);
@@ -66,7 +65,7 @@ fn r26_the_level_stays_while_any_daemon_is_old_or_silent_and_those_are_named() {
     let refused_for = |name: &String| {
         grid.wait(SOME_SECONDS);
         let refusal = grid.try_execute(FINISH).unwrap_err();
-        assert!(refusal.ends_with(&format!(": {name}")) && grid.map().level == Level::FIRST, "{refusal}");
+        assert!(refusal.ends_with(&format!(": {name}")) && grid.map().level == Level::OLDEST, "{refusal}");
     };
     for machine in [&nodes[3..4], &coordinators[..1], &coordinators[2..]] {
         grid.install_release(machine, false);
@@ -77,7 +76,7 @@ fn r26_the_level_stays_while_any_daemon_is_old_or_silent_and_those_are_named() {
         grid.revive(machine);
     }
     grid.settle();
-    assert_eq!(grid.carry_out(FINISH).level, Some(Level::TRIAL));
+    assert_eq!(grid.carry_out(FINISH).level, Some(Level::NEWEST));
 }
 
 #[test]
@@ -86,7 +85,7 @@ fn r26_a_log_is_replayed_by_the_rules_of_the_level_that_it_had_at_each_record() 
     let early = ["a", "b"].map(|name| create_token(&grid, name));
     grid.carry_out(FINISH);
     grid.assert_reached("a supernode that takes a new level");
-    assert_eq!((early, ["c", "d"].map(|name| create_token(&grid, name))), ([1, 2], [4, 6]));
+    assert_eq!((early, ["c", "d"].map(|name| create_token(&grid, name))), ([1, 2], [3, 4]));
     let before = tokens(&grid);
     grid.blackout();
     grid.settle();
@@ -95,31 +94,27 @@ fn r26_a_log_is_replayed_by_the_rules_of_the_level_that_it_had_at_each_record() 
     // A checkpoint keeps the level.
     grid.back_up("after", &grid.data(200_000));
     grid.collect();
-    assert_eq!(create_token(&grid, "e"), 8);
+    let all_bear_it = || grid.peers().iter().all(|node| levels_on(&grid, node) == [Some(Level::NEWEST); 3]);
+    assert!(all_bear_it());
     grid.blackout();
     grid.settle();
-    assert!(tokens(&grid).contains(&("e".into(), 8)));
-    grid.execute(AdminCommand::Trial);
-    assert_eq!((grid.map().trials, grid.restore_all()), (1, Ok(2)));
-    grid.peers().iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::TRIAL); 3]));
+    assert_eq!((all_bear_it(), tokens(&grid), grid.restore_all()), (true, before, Ok(2)));
 }
 
 #[test]
 fn r26_no_log_takes_the_level_before_all_its_disks_bear_it() {
     let grid = rolled_forward(4, Shape { nodes: 12, ..Shape::default() });
     let (peers, late) = (grid.peers(), grid.peers()[5].clone());
-    grid.hold_maps(move |to, map| to == late && map.level == Level::TRIAL);
+    grid.hold_maps(move |to, map| to == late && map.level == Level::NEWEST);
     drop(grid.call(&peers[0], async |gateway| gateway.execute_with_ticket(FINISH).await).unwrap());
-    // Neither a backup nor the new feature's audit event may bring the level to the log.
-    drop(grid.call(&peers[0], async |gateway| gateway.execute(AdminCommand::Trial).await).unwrap());
     grid.back_up("meanwhile", &grid.data(5000));
     grid.wait(SOME_SECONDS);
-    assert_eq!(levels_on(&grid, &peers[5]), [Some(Level::FIRST); 3]);
-    assert_eq!(levels_on(&grid, &peers[0]), [Level::TRIAL, Level::TRIAL, Level::FIRST].map(Some));
+    assert_eq!(levels_on(&grid, &peers[5]), [Some(Level::OLDEST); 3]);
+    assert_eq!(levels_on(&grid, &peers[0]), [Level::NEWEST, Level::NEWEST, Level::OLDEST].map(Some));
 
     grid.let_go();
     grid.settle();
-    peers.iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::TRIAL); 3]));
+    peers.iter().for_each(|node| assert_eq!(levels_on(&grid, node), [Some(Level::NEWEST); 3]));
 }
 
 #[test]
@@ -138,7 +133,7 @@ fn r26_a_leader_that_dies_while_its_peers_take_the_level_is_followed_by_one_that
         grid.wait(Duration::from_millis(200));
         grid.strike(&grid.peers()[..1], ProcessFault::PowerOff);
         grid.let_go();
-        grid.wait_for_status(|status| status.supernodes[0].level == Some(Level::TRIAL));
+        grid.wait_for_status(|status| status.supernodes[0].level == Some(Level::NEWEST));
         assert_eq!(grid.restore_all(), Ok(1));
     }
 }
@@ -155,7 +150,7 @@ fn r26_an_old_program_refuses_a_grid_that_has_finished_and_changes_nothing() {
     grid.revive(&old);
     grid.wait(SOME_SECONDS);
     assert!(old.iter().all(|machine| !grid.is_running(machine)) && grid.contents(&old[0], "") == before);
-    assert!(grid.finish(grid.begin_rebuild_by_the_old_release()).unwrap_err().to_string().contains("level 255"));
+    assert!(grid.finish(grid.begin_rebuild_by_the_old_release()).unwrap_err().to_string().contains("level 13"));
     grid.back_up("after", &grid.data(5000));
 }
 
@@ -170,12 +165,12 @@ fn r26_an_old_program_is_not_let_in_on_a_disk_that_has_not_heard_of_the_level() 
     grid.revive(&node);
     grid.wait(SOME_SECONDS);
     assert!(!grid.is_running(&node[0]) && !grid.peers().contains(&node[0]));
-    assert_eq!(levels_on(&grid, &node[0]), [Some(Level::FIRST); 3]);
+    assert_eq!(levels_on(&grid, &node[0]), [Some(Level::OLDEST); 3]);
 
     grid.install_release(&node, true);
     grid.revive(&node);
     grid.settle();
-    assert_eq!((levels_on(&grid, &node[0]), grid.restore_all()), ([Some(Level::TRIAL); 3], Ok(1)));
+    assert_eq!((levels_on(&grid, &node[0]), grid.restore_all()), ([Some(Level::NEWEST); 3], Ok(1)));
 }
 
 #[test]
@@ -187,7 +182,7 @@ fn r26_the_level_outlasts_a_lost_registry_a_rotten_identity_and_a_full_file_syst
     grid.calm();
     grid.settle();
     grid.lose_and_rebuild_registry();
-    assert_eq!(grid.settle().level, Some(Level::TRIAL));
+    assert_eq!(grid.settle().level, Some(Level::NEWEST));
 
     grid.wait(SOME_SECONDS);
     grid.strike(&peers[1..3], ProcessFault::Kill);

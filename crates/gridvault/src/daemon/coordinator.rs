@@ -157,7 +157,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     options.settings.warn_of_limits();
     let security = options.security.load()?;
     let registry = options.registry.open(&security)?;
-    let program = super::program()?;
+    let program = super::program();
     gridvault_coordinator::check_level(registry.clone(), &program).await.context(CANNOT_START)?;
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     let address = listener.local_addr()?;
@@ -189,7 +189,7 @@ pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> an
     let security = options.security.load()?;
     let (platform, _) = super::platform(&security)?;
     let map =
-        gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force, super::program()?)
+        gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force, super::program())
             .await?;
     print(format_args!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len()))?;
     Ok(())

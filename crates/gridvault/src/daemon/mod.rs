@@ -10,7 +10,7 @@ mod watched;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use gridvault_api::Program;
 use gridvault_monitor::Subject;
 use gridvault_os::{OsHost, TcpNetwork};
@@ -52,20 +52,8 @@ fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send +
 }
 
 /// What this daemon tells the grid that it runs.
-fn program() -> anyhow::Result<Program> {
-    // Lets tests upgrade a grid without a second build. Off by default: no real release will ever open a grid that has
-    // finished that upgrade. Turn it on only in a grid that is to be thrown away (journal 4251).
-    const TRIAL: &str = "GRIDVAULT_TRIAL_RELEASE";
-    const CONSENT: &str = "throwaway-grid";
-    let program = Program { release: crate::VERSION.clone(), ..Program::default() };
-    match std::env::var_os(TRIAL) {
-        None => Ok(program),
-        Some(value) if value == CONSENT => {
-            tracing::warn!("{TRIAL} is set, so this is a trial release for tests; no real one can take over from it");
-            Ok(program.trial())
-        }
-        Some(_) => bail!("{TRIAL} is only for Gridvault's own tests; unset it"),
-    }
+fn program() -> Program {
+    Program { release: crate::VERSION.clone(), ..Program::default() }
 }
 
 fn platform(security: &security::Security) -> anyhow::Result<(Platform, Arc<TcpNetwork>)> {

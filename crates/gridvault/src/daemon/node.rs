@@ -115,7 +115,7 @@ async fn serve(options: Options, security: Security) -> anyhow::Result<()> {
     };
     let config = NodeConfig {
         info: info.clone(),
-        program: super::program()?,
+        program: super::program(),
         coordinators: if options.coordinators.is_empty() {
             vec![coordinator::LISTEN.into()]
         } else {

@@ -118,7 +118,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     let own_pass = ClientCredentials::new(trust, &token_key.sign(&Grant::authority()));
     let own_client = connect::client(OsHost::current(), gateways, own_pass.clone(), client_options, Default::default());
     tokio::spawn(keep_discovering_gateways(own_client.clone()));
-    let (grid, announcer, program) = (own_pass.grid(), own_client.clone(), super::program()?);
+    let (grid, announcer, program) = (own_pass.grid(), own_client.clone(), super::program());
     let connect = move |token| own_client.sibling(connect::connector(own_pass.sibling(&token), Default::default()));
     let endpoint = gridvault_s3::Endpoint {
         token_key,

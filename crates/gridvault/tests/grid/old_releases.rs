@@ -106,6 +106,24 @@ fn a_grid_of_9d180e52_opens_whole() {
     assert_opens_whole("9d180e52");
 }
 
+/// Level 12, at which the grid stays.
+#[test]
+fn a_grid_of_1870718e_opens_whole() {
+    assert_opens_whole("1870718e");
+}
+
+#[test]
+fn a_grid_of_1870718e_is_whole_once_its_upgrade_is_finished() {
+    let grid = unpacked("1870718e");
+    grid.shell("gridvault local up --dir grid && gridvault status --wait 4m").succeeds();
+    let level = || grid.run("upgrade --json").json()["level"].clone();
+    assert_eq!(level(), 12);
+    wait_until("the upgrade is finished", || grid.run("upgrade --finish").code == Some(0));
+    assert_eq!(level(), 13);
+    grid.local("down").succeeds();
+    grid.shell(&format!("/usr/bin/python3 -B '{FIXTURES}/test_fixture.py'")).succeeds();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn the_dated_versions_of_an_old_grid_are_in_their_trail_once_it_has_settled() {
     use gridvault_api::{AdminApi, AdminCommand, AdminReply, Trail};

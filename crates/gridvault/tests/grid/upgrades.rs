@@ -1,22 +1,22 @@
-//! R26: a running grid goes to the next release, and back, until its upgrade is finished. The next release is the trial.
+//! R26: a running grid goes from the last release to this one, and back, until its upgrade is finished.
 
-use gridvault_api::{AdminApi, AdminCommand, DaemonKind, Level, Upgrade};
+use gridvault_api::{DaemonKind, Level, Upgrade};
 use gridvault_node::inspect::Inspector;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
 
 use crate::harness::{Grid, MIB, recipe, wait_until};
 
-const OLD: &str = "";
-const NEW: &str = "GRIDVAULT_TRIAL_RELEASE=throwaway-grid";
+const OLD: &str = "${GRIDVAULT_RELEASED_BIN:?}";
+const NEW: &str = "gridvault";
 
 fn roll(grid: &Grid, release: &str, nodes: &[String]) -> String {
     let roll = format!("gridvault node roll --by host {} --", nodes.join(" "));
-    grid.shell(&format!("{roll} env {release} gridvault local restart {{}} --dir grid")).succeeds().stderr
+    grid.shell(&format!("{roll} {release} local restart {{}} --dir grid")).succeeds().stderr
 }
 
 fn restart(grid: &Grid, release: &str, names: &[String]) {
-    grid.shell(&format!("{release} gridvault local restart {} --dir grid", names.join(" "))).succeeds();
+    grid.shell(&format!("{release} local restart {} --dir grid", names.join(" "))).succeeds();
 }
 
 /// A busy daemon may be late with its answer, and a coordinator that has restarted has yet to hear of the endpoint.
@@ -34,7 +34,7 @@ fn upgrade(grid: &Grid) -> Upgrade {
 
 fn upgraded(grid: &Grid) -> Vec<String> {
     let daemons = upgrade(grid).daemons.into_iter();
-    daemons.filter(|it| it.program.as_ref().unwrap().speaks(Level::TRIAL)).map(|it| it.name).collect()
+    daemons.filter(|it| it.program.as_ref().unwrap().speaks(Level::NEWEST)).map(|it| it.name).collect()
 }
 
 /// The highest level of anything on the disk of a node that is stopped.
@@ -45,14 +45,14 @@ fn level_on(grid: &Grid, node: &str) -> Level {
     logs.chain(disk.saved_map().map(|map| map.level)).chain(disk.level()).max().unwrap()
 }
 
-fn try_the_new_feature(grid: &Grid) -> gridvault_api::Result<()> {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(async { grid.gateway().execute(AdminCommand::Trial).await.map(drop) })
-}
-
 #[test]
+#[ignore = "needs the released program, which scripts/check/upgrade builds"]
 fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgraded_for_good() {
-    let grid = Grid::up("--nodes 14 --hosts 7 --slots-per-node 0 --split-at 64MiB --checkpoint-after 64KiB");
+    // The harness stops whatever runs in this grid's folder, so the old release's grid takes its place.
+    let grid = Grid::up("--nodes 12");
+    grid.local("down").succeeds();
+    let settings = "--nodes 14 --hosts 7 --slots-per-node 0 --split-at 64MiB --checkpoint-after 64KiB";
+    grid.shell(&format!("rm -r grid && {OLD} local up --dir grid {settings}")).succeeds();
     let (nodes, coordinator, endpoint) = (grid.names("node"), grid.names("coordinator"), ["s3-1".to_owned()]);
     let half = [&nodes[..3], &nodes[7..11]].concat();
     let mut backups = vec![grid.back_up("before", recipe(0, 4 * MIB))];
@@ -66,7 +66,7 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
 
         grid.kill(&nodes[2..4]);
         load.goes_on();
-        assert_eq!(level_on(&grid, &nodes[2]), Level::FIRST);
+        assert_eq!(level_on(&grid, &nodes[2]), Level::OLDEST);
         restart(&grid, NEW, &nodes[2..3]);
         restart(&grid, OLD, &nodes[3..4]);
         grid.back_up("garbage", recipe(1, 4 * MIB));
@@ -86,7 +86,6 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
         restart(&grid, NEW, &coordinator);
         roll(&grid, NEW, &nodes);
         let old_endpoint = upgrade(&grid).daemons.pop().unwrap().name;
-        assert!(try_the_new_feature(&grid).unwrap_err().to_string().contains("upgrade --finish"));
         restart(&grid, NEW, &endpoint);
         wait_until("the endpoint is known to be new", || upgraded(&grid).contains(&old_endpoint));
         wait_until("all daemons answer at once", || {
@@ -94,34 +93,24 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
             assert!(finished.code == Some(0) || finished.stderr.contains("do not answer"), "{}", finished.stderr);
             finished.code == Some(0)
         });
-        try_the_new_feature(&grid).unwrap();
     });
-    assert_eq!(upgrade(&grid).level, Level::TRIAL);
+    assert_eq!(upgrade(&grid).level, Level::NEWEST);
+
+    let old_client = format!("seq 99999 >sent && {OLD} put old-client sent && {OLD} get old-client | cmp - sent");
+    grid.shell(&old_client).succeeds();
 
     let peer = grid.peers(0)[..1].to_vec();
     grid.kill(&[&peer[..], &coordinator].concat());
-    assert_eq!(level_on(&grid, &peer[0]), Level::TRIAL);
+    assert_eq!(level_on(&grid, &peer[0]), Level::NEWEST);
     let files = format!("find grid/data/{} grid/data/{} -type f -exec cksum {{}} + | sort", peer[0], coordinator[0]);
     let before = grid.shell(&files).succeeds().text();
     for name in [&peer[0], &coordinator[0], &endpoint[0]] {
         // A daemon may have opened its port before it finds out.
-        grid.local(&format!("restart {name}"));
+        grid.shell(&format!("{OLD} local restart {name} --dir grid"));
         let log = grid.path(&format!("grid/logs/{name}.log"));
-        let refusals = ["the grid is at level 255, which this program does not speak", "format is version 255"];
+        let refusals = ["the grid is at level 13, which this program does not speak", "format is version 13"];
         wait_until("it refuses", || refusals.iter().any(|it| std::fs::read_to_string(&log).unwrap().contains(it)));
     }
     assert_eq!(grid.shell(&files).succeeds().text(), before);
-    restart(&grid, NEW, &[peer, coordinator].concat());
     grid.assert_restores(&backups);
-}
-
-#[test]
-fn the_trial_release_is_not_had_by_a_slip() {
-    let mut node = std::process::Command::new(env!("CARGO_BIN_EXE_gridvault"));
-    let folder = tempfile::tempdir().unwrap();
-    node.args("coordinator run --insecure --listen 127.0.0.1:0 --folder".split(' ')).arg(folder.path());
-    let ended = node.env("GRIDVAULT_TRIAL_RELEASE", "1").output().unwrap();
-    assert!(
-        !ended.status.success() && String::from_utf8_lossy(&ended.stderr).contains("only for Gridvault's own tests")
-    );
 }

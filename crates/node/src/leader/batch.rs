@@ -157,7 +157,7 @@ impl<'a> BatchBuilder<'a> {
             // The answer may depend on this very batch, which is not durable yet (R2).
             _ => Fault::NotNow("another copy of the request is being written".into()),
         })?;
-        (items[0], self.roots) = (Item::Record(Record::of_decision(decision, self.state)), Some(roots));
+        (items[0], self.roots) = (Item::Record(Record::Root(decision.into())), Some(roots));
         Ok(())
     }
 

@@ -26,7 +26,6 @@ pub fn form(
 ) -> Option<Map> {
     let mut map = Map {
         level: Level::OLDEST,
-        trials: 0,
         grid,
         version: 1,
         lineage: Lineage::first(grid.0),

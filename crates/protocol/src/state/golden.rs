@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use gridvault_api::{
-    Act, AuditEvent, AuditEventId, Backup, Key, NewToken, RequestId, Role, Run, Step, Trail, Version, VersionId,
+    Act, AuditEvent, AuditEventId, Backup, Key, NewToken, RequestId, Role, Run, Serial, Step, Trail, Version, VersionId,
 };
 use gridvault_golden::Golden;
 

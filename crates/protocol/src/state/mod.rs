@@ -33,7 +33,7 @@ mod trails;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Error, Grant, Level, Root, Serial};
+use gridvault_api::{Error, Grant, Level, Root};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -151,7 +151,7 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Level(level) => self.level = self.level.max(*level),
-            Record::Root(decision) | Record::TrialRoot { decision, .. } => return self.roots.apply(decision).into(),
+            Record::Root(decision) => return self.roots.apply(decision).into(),
             Record::Root11(old) => return old.replay(self),
             Record::Root10(old) => return old.replay(self),
             Record::UntypedRoot(old) => return old.replay(self),
@@ -162,10 +162,6 @@ impl State {
             },
             Record::Issue { token, revoked, audit_event, .. } | Record::Issue10 { token, revoked, audit_event } => {
                 let number = if let Record::Issue { number, .. } = record { Some(*number) } else { None };
-                if self.level == Level::TRIAL {
-                    // The trial level's rule: tokens get even numbers.
-                    self.tokens = self.tokens.clone().skipping_through(Serial(self.tokens.last().0 | 1));
-                }
                 let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms, number);
                 let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));

@@ -26,8 +26,8 @@ pub enum StateRow {
     ConvertsThrough(Position),
     /// A state that has no such row is at [`Level::FIRST`].
     Level(Level),
-    /// [`Self::Container`] as the trial level has changed it.
-    TrialContainer(Container, ContainerId),
+    /// No level has this row. It keeps the numbers of those that follow.
+    Unused,
     Site(SiteChange),
 }
 
@@ -40,10 +40,6 @@ impl State {
         let jobs = std::mem::take(&mut self.roots.jobs);
         let converts_through = Some(std::mem::take(&mut self.converts_through)).filter(|it| *it != Position::default());
         let level = std::mem::take(&mut self.level);
-        let container_row = move |(id, container)| match level {
-            Level::TRIAL => StateRow::TrialContainer(container, id),
-            _ => StateRow::Container(id, container),
-        };
         (self.roots.take_rows().map(|row| StateRow::Root(row.into())))
             .chain(jobs.expectations.clone().into_iter().map(|(token, it)| StateRow::Expectation(token, it)))
             .chain(jobs.are_recalled.then_some(StateRow::JobsAreRecalled))
@@ -52,7 +48,7 @@ impl State {
             .chain(jobs.sites.rows().into_iter().map(StateRow::Site))
             .chain(jobs.into_parts().map(StateRow::Job))
             .chain(std::mem::take(&mut self.trails).into_rows().map(StateRow::Trail))
-            .chain(containers.map(container_row))
+            .chain(containers.map(|(id, container)| StateRow::Container(id, container)))
             .chain(damaged.map(|(address, damage)| StateRow::Damaged(address, damage)))
             .chain(presumed_lost.map(|(address, possible_holders)| StateRow::PresumedLost(address, possible_holders)))
     }
@@ -72,9 +68,8 @@ impl State {
             StateRow::Job(part) => self.roots.jobs.insert(part),
             StateRow::Expectation(token, it) => _ = self.roots.jobs.expectations.insert(token, it),
             StateRow::Level(level) => self.level = level,
-            StateRow::Container(id, container) | StateRow::TrialContainer(container, id) => {
-                self.index.containers.insert(id, container);
-            }
+            StateRow::Unused => {}
+            StateRow::Container(id, container) => drop(self.index.containers.insert(id, container)),
             StateRow::Damaged(address, damage) => drop(self.index.damaged.insert(address, damage)),
             StateRow::PresumedLost(address, possible_holders) => {
                 drop(self.index.presumed_lost.insert(address, possible_holders))

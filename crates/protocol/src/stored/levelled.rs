@@ -18,14 +18,11 @@ struct Common<'a>(#[serde(serialize_with = "Map::serialize")] &'a Map);
 struct ReadCommon(#[serde(deserialize_with = "Map::deserialize")] Map);
 
 pub(crate) fn serialize<S: Serializer>(map: &Map, to: S) -> Result<S::Ok, S::Error> {
-    match map.level {
-        Level::TRIAL => (map.level, map.trials, Common(map)).serialize(to),
-        _ => (map.level, Common(map)).serialize(to),
-    }
+    (map.level, Common(map)).serialize(to)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Map, D::Error> {
-    const MOST_PARTS: usize = 3;
+    const MOST_PARTS: usize = 2;
     from.deserialize_tuple(MOST_PARTS, Parts)
 }
 
@@ -43,9 +40,8 @@ impl<'de> Visitor<'de> for Parts {
         if !level.is_known() {
             return Err(Error::custom(UnspokenLevel(level)));
         }
-        let trials = if level == Level::TRIAL { next(&mut parts)? } else { 0 };
         let ReadCommon(common) = next(&mut parts)?;
-        Ok(Map { level, trials, ..common })
+        Ok(Map { level, ..common })
     }
 }
 

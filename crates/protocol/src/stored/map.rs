@@ -73,7 +73,6 @@ impl From<Map7> for Map {
     fn from(map: Map7) -> Self {
         Self {
             level: Level::FIRST,
-            trials: 0,
             grid: map.grid,
             version: map.version,
             lineage: map.lineage,
@@ -150,7 +149,6 @@ impl From<Map6> for Map {
         };
         Self {
             level: Level::FIRST,
-            trials: 0,
             grid,
             version,
             lineage,

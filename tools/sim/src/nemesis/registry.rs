@@ -121,8 +121,7 @@ fn all_run(grid: &Grid) -> bool {
 async fn try_to_rebuild(operator: &User, registry: &Arc<SimRegistry>, force: bool) -> bool {
     let User { grid, process, .. } = operator;
     tracing::info!(force, is_stray = !Arc::ptr_eq(registry, &grid.registry), "Rebuild");
-    let outcome =
-        rebuild(process.platform(), registry.connect(process), grid.nodes(), force, Program::default().trial()).await;
+    let outcome = rebuild(process.platform(), registry.connect(process), grid.nodes(), force, Program::default()).await;
     grid.note_that_orders_may_be_lost();
     tracing::info!("the rebuild has ended: {:?}", outcome.as_ref().map(|map| map.id()));
     outcome.is_ok()

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::Nemesis;
 use crate::{Check, user::User};
 
-const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::TRIAL };
+const FINISH: AdminCommand = AdminCommand::RaiseLevel { level: Level::NEWEST };
 
 impl Nemesis {
     /// Rolls some machines either way, again and again. Most runs also try to finish, from some moment on.
@@ -37,11 +37,7 @@ impl Nemesis {
         let finishing = async {
             loop {
                 self.roll(self.grid.machines(), true).await;
-                let give = |command| timeout(Duration::from_secs(5), self.operator.client.execute(command));
-                let finished = give(FINISH).await;
-                // The new level's feature comes as soon as it can, and too soon.
-                drop(give(AdminCommand::Trial).await);
-                if let Ok(Ok(_)) = finished {
+                if let Ok(Ok(_)) = timeout(Duration::from_secs(5), self.operator.client.execute(FINISH)).await {
                     return self.grid.world.mark("an upgrade that is finished among faults");
                 }
                 sleep(self.dice().millis(64..=2_000)).await;

@@ -68,15 +68,9 @@ impl SimGrid {
     pub fn lose_and_rebuild_registry(&self) {
         self.with(async |User { grid, process, .. }| {
             grid.lose_registry();
-            while rebuild(
-                process.platform(),
-                grid.registry.connect(process),
-                grid.nodes(),
-                false,
-                Program::default().trial(),
-            )
-            .await
-            .is_err()
+            while rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), false, Program::default())
+                .await
+                .is_err()
             {
                 sleep(Duration::from_millis(100)).await;
             }
@@ -110,11 +104,11 @@ impl SimGrid {
         self.begin_rebuild_into(self.grid().registry.clone(), true)
     }
 
-    /// A forced one, into an empty registry, by the release before the trial.
+    /// A forced one, into an empty registry, by the old release.
     pub fn begin_rebuild_by_the_old_release(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin("operator", |User { grid, process, .. }| async move {
             let registry = grid.stray_registry(Registers::new()).connect(&process);
-            rebuild(process.platform(), registry, grid.nodes(), true, Program::default()).await
+            rebuild(process.platform(), registry, grid.nodes(), true, crate::releases::old_program()).await
         })
     }
 
@@ -129,8 +123,7 @@ impl SimGrid {
         force: bool,
     ) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin("operator", |User { grid, process, .. }| async move {
-            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force, Program::default().trial())
-                .await
+            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force, Program::default()).await
         })
     }
 
@@ -204,7 +197,7 @@ impl SimGrid {
         self.with(async |user| off_site.heal(user, root).await)
     }
 
-    /// Installs the trial release, or the one before it. Those that are running are restarted.
+    /// Installs this release, or the one before it. Those that are running are restarted.
     pub fn install_release(&self, machines: &[String], is_new: bool) {
         self.act(|grid| machines.iter().for_each(|name| grid.install_release(name, is_new)));
     }
