@@ -408,3 +408,7 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 4192 [What stands between a backup and its targets](4192-what-stands-between-a-backup-and-its-targets.md)
 - 4162 [Later nights on separate machines](4162-later-nights-on-separate-machines.md)
 - 4340 [An outside check of failover and upgrades](4340-an-outside-check-of-failover-and-upgrades.md)
+
+## After 1870718e
+
+- [4910](4910-opening-level-13.md) Opening level 13

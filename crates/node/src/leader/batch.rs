@@ -1,6 +1,6 @@
 //! Building one batch: its records, the disk space that it needs, and where in a container its new blocks go.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gridvault_api::{Error, RootRequest};
 use gridvault_block::{Address, Domain, Epoch, Subtree};
@@ -36,6 +36,8 @@ pub enum Item {
         address: Address,
         shape: Shape,
         oldest_receipt: Option<Epoch>,
+        /// The children that have no receipts.
+        unproven: Vec<Address>,
         encoded: Encoded,
     },
 }
@@ -93,7 +95,8 @@ pub struct BatchBuilder<'a> {
     pub weight: usize,
     records: Vec<Record>,
     blocks: Vec<(Location, Encoded)>,
-    addresses: BTreeSet<Address>,
+    /// The blocks that this batch stores, and whether each has any fragments.
+    addresses: BTreeMap<Address, bool>,
     /// The index of each touch among the records.
     touches: BTreeMap<(Address, Option<Epoch>), usize>,
     disk_bytes: u64,
@@ -111,7 +114,7 @@ impl<'a> BatchBuilder<'a> {
             weight: 0,
             records: Vec::new(),
             blocks: Vec::new(),
-            addresses: BTreeSet::new(),
+            addresses: BTreeMap::new(),
             touches: BTreeMap::new(),
             disk_bytes: 0,
             roots: None,
@@ -161,17 +164,34 @@ impl<'a> BatchBuilder<'a> {
         Ok(())
     }
 
-    /// Adds the item's record, unless it is a touch that the batch has already.
-    pub fn add(&mut self, item: Item) -> Added {
+    /// R1: whether a block will be readable wherever this batch's manifest survives. Its fragments may not survive (R6).
+    fn comes_with_the_manifest(&self, block: &Address) -> bool {
+        match self.state.index.get(block) {
+            Some(kept) => self.reach.is_sound(self.state, block) || kept.location.payload.compressed_bytes == 0,
+            None => self.addresses.get(block).is_some_and(|has_fragments| !has_fragments),
+        }
+    }
+
+    /// Adds the item's record, unless it is a touch that the batch has already. Returns `None`, and adds nothing, for a
+    /// parent that has to wait until its child is stored.
+    pub fn add(&mut self, item: Item) -> Option<Added> {
         let (record, block) = match item {
             Item::Record(record) => (record, None),
             Item::Root { .. } => unreachable!("a root request is decided before it is added"),
+            Item::Block { unproven, .. } if !unproven.iter().all(|child| self.comes_with_the_manifest(child)) => {
+                gridvault_protocol::mark("a parent that waits for its child's acknowledgement");
+                return None;
+            }
+            // The end of an epoch ends a batch, so the touch of a block that has expired is refused, and stores nothing.
             Item::Block { address, oldest_receipt, .. }
-                if self.reach.is_sound(self.state, &address) || !self.addresses.insert(address) =>
+                if !self.state.honours(oldest_receipt)
+                    || self.reach.is_sound(self.state, &address)
+                    || self.addresses.contains_key(&address) =>
             {
                 (Record::Touch { address, oldest_receipt }, Some((address, None)))
             }
-            Item::Block { address, shape, oldest_receipt, encoded } => {
+            Item::Block { address, shape, oldest_receipt, encoded, .. } => {
+                self.addresses.insert(address, encoded.payload.compressed_bytes > 0);
                 let (container, offset) = match self.blocks.last() {
                     Some((last, _)) => (last.container, last.end()),
                     None => self.place(),
@@ -188,7 +208,7 @@ impl<'a> BatchBuilder<'a> {
         if index == self.records.len() {
             self.records.push(record);
         }
-        Added { record: index, block }
+        Some(Added { record: index, block })
     }
 
     /// Chooses the container and the offset for a batch's first block. The batch's other blocks follow it there.

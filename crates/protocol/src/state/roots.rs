@@ -10,6 +10,8 @@ mod copies;
 mod decide;
 mod effects;
 mod names;
+#[cfg(test)]
+mod refusals;
 mod rows;
 mod tenants;
 #[cfg(test)]

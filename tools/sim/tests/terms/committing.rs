@@ -431,6 +431,20 @@ fn r14_a_block_that_was_collected_after_its_receipt_had_expired_is_not_called_lo
     assert_eq!(answer, Err(Error::NeverApplied));
 }
 
+#[test]
+fn r2_no_attempt_is_applied_once_another_was_told_that_none_will_be() {
+    let grid = SimGrid::new(7, Shape::default());
+    let data = grid.data(100);
+    let block = leaf(&data, Compressed::raw(data.clone()));
+    let expired = grid.store(&block).unwrap();
+    grid.retain("keeps the block", expired).unwrap();
+    grid.collect();
+    for receipt in [expired, grid.store(&block).unwrap()] {
+        let request = RootRequest::new(RequestId([1; 16]), grid.epoch(), key("twice"), Retention::of(receipt));
+        assert_eq!(grid.finish(grid.begin_root_at(&grid.nodes()[0], request)), Err(Error::NeverApplied));
+    }
+}
+
 /// The leader's invariant fails the run if a decision follows the end of an epoch in its batch.
 #[test]
 fn r3_a_root_request_that_waits_behind_the_end_of_an_epoch_is_decided_in_the_next() {

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, NewBlock, Pace};
-use gridvault_block::{Child, Compressed, Receipt, Subtree};
+use bytes::Bytes;
+use gridvault_api::{AdminCommand, Error, NewBlock, Pace};
+use gridvault_block::{Child, Codec, Compressed, Receipt, Subtree};
+use gridvault_protocol::{
+    frame,
+    manifest::{Manifest, Record},
+};
 use gridvault_sim::{Leg, ProcessFault, SimGrid};
 use gridvault_wire::{leader::Write, peer::Append};
 
@@ -78,4 +83,66 @@ fn r1_a_parent_expires_with_the_child_that_it_comes_with() {
     grid.let_go();
     assert!(grid.finish(writing).is_err());
     assert!(!is_offered(&grid, &grid.peers()[0], parent.address));
+}
+
+/// The write passes the leader's check on arrival, and waits behind the batch that ends the epoch.
+#[test]
+fn r1_a_copy_that_has_expired_does_not_stand_for_a_fresh_one_in_its_batch() {
+    let grid = grid();
+    let (gateway, leaf) = (&grid.peers()[1], new_leaf(&grid));
+    let old = grid.store(&leaf).unwrap();
+    let too_late = old.epoch.next().next();
+    grid.hold(Leg::Request, move |_, append: Append| {
+        let Manifest { records, .. } = frame::decode(&append.manifest).unwrap();
+        records.iter().any(|record| matches!(record, Record::Advance { epoch, .. } if *epoch == too_late))
+    });
+    let _collecting = grid.begin_command_at(gateway, AdminCommand::Collect { audit: false });
+    grid.wait_for_map(|map| map.collection.epoch == too_late);
+    grid.wait(Duration::from_millis(20));
+    let fresh = grid.store(&leaf).unwrap();
+    assert_eq!(fresh.epoch, old.epoch.next());
+
+    let (child, parent) = (parent_of(fresh), above(&grid, &parent_of(fresh)));
+    let writing = grid.begin_write_at(gateway, vec![parent_of(old), child.clone(), parent.clone()]);
+    grid.wait(Duration::from_millis(20));
+    grid.let_go();
+    assert_eq!(grid.finish(writing), Err(Error::Expired));
+    assert_eq!([child, parent].map(|block| is_offered(&grid, gateway, block.address)), [true; 2]);
+}
+
+/// The first copy's empty data is a zstd frame, so the copy that is kept has fragments.
+fn twice_with_a_parent(grid: &SimGrid) -> [NewBlock; 3] {
+    let child = parent_of(grid.store(&new_leaf(grid)).unwrap());
+    let bytes = Bytes::from_static(&[0x28, 0xb5, 0x2f, 0xfd, 0x20, 0, 1, 0, 0]);
+    let framed = NewBlock { compressed: Compressed { codec: Codec::Zstd, data_bytes: 0, bytes }, ..child.clone() };
+    let parent = above(grid, &child);
+    [framed, child, parent]
+}
+
+#[test]
+fn r1_no_parent_outlasts_a_child_whose_kept_copy_has_fragments() {
+    for peers_with_the_batch in 4..=9 {
+        let grid = grid();
+        let (peers, blocks, term) = (grid.peers(), twice_with_a_parent(&grid), grid.supernode().term);
+        grid.hold(Leg::Request, move |_, it: Append| it.fragments.is_some() && it.shard.slot >= peers_with_the_batch);
+        let _writing = grid.begin_write_at(&peers[0], blocks.to_vec());
+        grid.wait(Duration::from_millis(100));
+        grid.strike(&peers[..1], ProcessFault::Kill);
+        grid.wait_for_map(|map| map.supernodes.values().all(|it| it.term > term));
+        grid.let_go();
+        grid.wait(Duration::from_secs(60));
+        assert!(!is_offered(&grid, &peers[1], blocks[2].address));
+        grid.revive(&peers[..1]);
+        grid.collect();
+        assert_eq!(grid.status().lost_blocks, 0);
+    }
+}
+
+#[test]
+fn r1_a_parent_follows_such_a_child_in_a_later_batch() {
+    let grid = grid();
+    let blocks = twice_with_a_parent(&grid);
+    let root = grid.retain("monday", write(&grid, &blocks.each_ref()).unwrap()[2]).unwrap().unwrap();
+    grid.assert_reached("a parent that waits for its child's acknowledgement");
+    assert_eq!(grid.check_trees(&[root]), [gridvault_client::Wholeness::Whole]);
 }

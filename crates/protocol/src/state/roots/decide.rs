@@ -82,8 +82,15 @@ impl Roots {
             return Err(outcome.into());
         }
         let first_doomed = self.versions_to_delete(by, request).next();
-        let mut draft = Draft { roots: self.clone(), effects: Vec::new(), request, stamp };
-        let reply = draft.carry_out();
+        let blank = || Draft { roots: self.clone(), effects: Vec::new(), thwarted: None, request, stamp };
+        let (mut draft, reply) = match blank().complete() {
+            Ok((draft, root)) => (draft, Ok(root)),
+            Err(refusal) => {
+                let (mut draft, Refusal { why, thwarted }) = (blank(), *refusal);
+                thwarted.into_iter().for_each(|act| draft.audit(act));
+                (draft, Err(why))
+            }
+        };
         let changed = reply.as_ref().is_ok_and(|root| root.is_some() || first_doomed.is_some());
         if !(changed && self.frees_space(by, request)) {
             self.requests.check_request_quota(by, changed, is_full).map_err(Outcome::Refused)?;
@@ -155,11 +162,26 @@ impl Roots {
 struct Draft<'a> {
     roots: Roots,
     effects: Vec<Effect>,
+    /// The deletion that a lock or a hold has stopped.
+    thwarted: Option<Act>,
     request: &'a RootRequest,
     stamp: &'a Stamp,
 }
 
+/// All that is left of a request that is refused. Its draft is gone, with whatever effects that had.
+struct Refusal {
+    why: Error,
+    thwarted: Option<Act>,
+}
+
 impl Draft<'_> {
+    fn complete(mut self) -> Result<(Self, Option<Root>), Box<Refusal>> {
+        match self.carry_out() {
+            Ok(root) => Ok((self, root)),
+            Err(why) => Err(Refusal { why, thwarted: self.thwarted }.into()),
+        }
+    }
+
     fn add(&mut self, effect: Effect) {
         self.roots.take_effect(&self.request.key, &effect);
         self.effects.push(effect);
@@ -173,7 +195,6 @@ impl Draft<'_> {
         self.roots.look_up(&self.stamp.by, &self.request.key, version)
     }
 
-    /// Does all that the request asks, or else nothing but to note a thwarted deletion.
     fn carry_out(&mut self) -> Result<Option<Root>> {
         let (request, by) = (self.request, &*self.stamp.by);
         if let Some(why) = &request.refusal {
@@ -337,7 +358,7 @@ impl Draft<'_> {
     }
 
     fn thwarted_by(&mut self, locked: &Root) -> Error {
-        self.audit(Act::Thwarted { key: locked.key.clone(), domain: locked.domain, version: locked.version });
+        self.thwarted = Some(Act::Thwarted { key: locked.key.clone(), domain: locked.domain, version: locked.version });
         locked.refusal()
     }
 
