@@ -9,6 +9,7 @@ use gridvault_api::{
     expiry::{Inquiry, Judge, NamedRules, Policy, Reason, TimeZone, Verdict},
     is_under, rfc3339,
 };
+use gridvault_block::Domain;
 use gridvault_client::{Client, Error, Progress, Wholeness};
 use serde_json::json;
 
@@ -19,7 +20,6 @@ use super::{
 use crate::{connect::GridArgs, units::parse_keeping_duration};
 
 const DELETED_AT_ONCE: usize = 32;
-const DOMAINS_AT_ONCE: usize = 16;
 const READ_AT_ONCE: usize = 8;
 /// How often the versions are judged, if others keep deleting the successors of those that are to go.
 const MAX_VERDICTS: usize = 8;
@@ -151,23 +151,28 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
 
     let (mut printed, mut domains) = (BTreeMap::new(), scope.domain_names());
+    let mut client = client.clone();
     for _ in 0..MAX_VERDICTS {
-        let all = judge_all(grid, &scope, &args, policy, &zone).await?;
+        let roots = versions_under(&client, &args.prefix).await?;
+        if let Some(domain) = only_domain(&roots, &mut domains).await? {
+            client = scope.client_within(grid, domain)?;
+        }
+        let judged = judge(client.clone(), roots, &args, policy, &zone).await?;
         let (is_first, mut expired, mut kept) = (printed.is_empty(), 0, 0);
-        for (root, reasons) in all.iter().flat_map(Judged::decisions) {
+        for (root, reasons) in judged.decisions() {
             *(if reasons.is_empty() { &mut expired } else { &mut kept }) += 1;
             if printed.insert((root.key.clone(), root.version), reasons.is_empty()) != Some(reasons.is_empty()) {
                 print(decision_line(root, reasons, &mut domains, args.json).await?)?;
             }
         }
         if is_first {
-            explain_extras(&all);
+            explain_extras(&judged.verdict);
         }
         if args.dry_run {
             note(format_args!("Would delete {} and keep {kept}; nothing was changed", count(expired, "version")));
             return Ok(());
         }
-        let outcome = delete(&all, args.together).await?;
+        let outcome = delete(&judged, args.together).await?;
         let summary = format!("the grid has refused to delete {}", count(outcome.refusals.len(), "version"));
         outcome.refusals.into_iter().next().map_or(Ok(()), |error| Err(error.context(summary)))?;
         if outcome.outdated == 0 {
@@ -185,20 +190,33 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Err(api::Error::Unavailable("others keep deleting the versions that are to stay; run it again".into()).into())
 }
 
-async fn judge_all(
-    grid: &GridArgs,
-    scope: &Scope,
+async fn versions_under(client: &Client, prefix: &str) -> anyhow::Result<Vec<Root>> {
+    let mut roots = client.list_all(prefix, true).await?;
+    roots.retain(|root| !root.is_a_record());
+    if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), prefix)) {
+        note(format_args!("Leaving keys such as {} alone: they are not under {prefix}/", shown(&other.key)));
+    }
+    roots.retain(|root| is_under(root.key.as_str(), prefix));
+    Ok(roots)
+}
+
+/// An administrator lists every domain. Tenants choose their own keys, so a prefix does not say whose versions are meant.
+async fn only_domain(roots: &[Root], names: &mut DomainNames<'_>) -> anyhow::Result<Option<Domain>> {
+    let Some(first) = roots.first() else { return Ok(None) };
+    if let Some(other) = roots.iter().find(|root| root.domain != first.domain) {
+        let (one, other) = (names.of(first.domain).await?.to_owned(), names.of(other.domain).await?);
+        anyhow::bail!("several domains have keys under this prefix, such as {one} and {other}; --domain chooses one");
+    }
+    Ok(Some(first.domain))
+}
+
+async fn judge(
+    client: Client,
+    mut roots: Vec<Root>,
     args: &Args,
     policy: Policy,
     zone: &TimeZone,
-) -> anyhow::Result<Vec<Judged>> {
-    let client = &scope.client;
-    let mut roots = client.list_all(&args.prefix, true).await?;
-    roots.retain(|root| !root.is_a_record());
-    if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), &args.prefix)) {
-        note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
-    }
-    roots.retain(|root| is_under(root.key.as_str(), &args.prefix));
+) -> anyhow::Result<Judged> {
     let time = match roots.first() {
         Some(root) => client.grid_time(&root.key).await.context("cannot learn the grid's time")?,
         None => Default::default(),
@@ -218,16 +236,9 @@ async fn judge_all(
         trusts_appends: args.now,
         trusts_unproved: args.trust_unproved,
     };
-
-    // Each domain has its own series. Otherwise one domain's versions could displace those of another.
-    roots.sort_by_key(|root| root.domain);
-    let judging = roots.chunk_by(|a, b| a.domain == b.domain).map(async |roots| {
-        let (client, mut roots) = (scope.client_within(grid, roots[0].domain)?, roots.to_vec());
-        let series = roots.chunk_by_mut(|a, b| args.together || a.key == b.key).collect();
-        let (verdict, inquiry) = verdict(&client, &judge, series).await?;
-        anyhow::Ok(Judged { client, roots, verdict, inquiry })
-    });
-    stream::iter(judging).buffered(DOMAINS_AT_ONCE).try_collect().await
+    let series = roots.chunk_by_mut(|a, b| args.together || a.key == b.key).collect();
+    let (verdict, inquiry) = verdict(&client, &judge, series).await?;
+    Ok(Judged { client, roots, verdict, inquiry })
 }
 
 pub fn local_zone() -> anyhow::Result<TimeZone> {
@@ -287,7 +298,7 @@ async fn find_unfit<'a>(client: &Client, roots: &[&'a Root]) -> anyhow::Result<V
 }
 
 /// Says why more is kept than the rules alone would keep.
-fn explain_extras(all: &[Judged]) {
+fn explain_extras(verdict: &Verdict) {
     let causes = [
         (
             Reason::DoubtfulDate,
@@ -325,25 +336,21 @@ fn explain_extras(all: &[Judged]) {
         ),
     ];
     for (reason, start, cause) in causes {
-        if let extras @ 1.. = all.iter().flat_map(|it| &it.verdict).filter(|reasons| **reasons == [reason]).count() {
+        if let extras @ 1.. = verdict.iter().filter(|reasons| **reasons == [reason]).count() {
             note(format_args!("{start} {} more than the policy does, since {cause}", count(extras, "version")));
         }
     }
 }
 
-async fn delete(all: &[Judged], together: bool) -> anyhow::Result<Outcome> {
-    let mut losses = Vec::new();
-    for judged in all {
-        let mut verdict = judged.verdict.iter();
-        for series in judged.roots.chunk_by(|a, b| together || a.key == b.key) {
-            let expired = series.iter().zip(&mut verdict).filter(|(_, reasons)| reasons.is_empty());
-            let mut doomed = Vec::from_iter(expired.map(|(root, _)| root));
-            doomed.sort_by_key(|root| &root.key);
-            losses.push((&judged.client, doomed, judged.inquiry.successors(series)));
-        }
+async fn delete(judged: &Judged, together: bool) -> anyhow::Result<Outcome> {
+    let (mut losses, mut verdict) = (Vec::new(), judged.verdict.iter());
+    for series in judged.roots.chunk_by(|a, b| together || a.key == b.key) {
+        let expired = series.iter().zip(&mut verdict).filter(|(_, reasons)| reasons.is_empty());
+        let mut doomed = Vec::from_iter(expired.map(|(root, _)| root));
+        doomed.sort_by_key(|root| &root.key);
+        losses.push((doomed, judged.inquiry.successors(series)));
     }
-    let deletions = losses.iter().map(|(client, doomed, successors)| delete_of_series(client, doomed, successors));
-    sum_of(deletions).await
+    sum_of(losses.iter().map(|(doomed, successors)| delete_of_series(&judged.client, doomed, successors))).await
 }
 
 async fn sum_of(deletions: impl Iterator<Item: Future<Output = anyhow::Result<Outcome>>>) -> anyhow::Result<Outcome> {

@@ -97,6 +97,8 @@ async fn dismiss(client: &Client, mut jobs: Vec<Job>, token: &str, key: &str) ->
     jobs.retain(|job| job.token == token && job.key.as_ref().is_some_and(|own| own == key || escaped(own) == key));
     let unknown = format!("the token {token} has no job {key}; `gridvault overdue --all` lists the jobs");
     ensure!(!jobs.is_empty(), Error::NotFound(unknown));
+    let is_in_one_domain = jobs.iter().all(|job| job.domain_number == jobs[0].domain_number);
+    ensure!(is_in_one_domain, "the token {token} has that job in several domains; --domain chooses one");
     for Job { serial, domain_number: domain, key, last, run, .. } in jobs {
         let through_ms = last.map(|last| last.time_ms).max(run.map(|run| run.heard_ms)).unwrap_or(0);
         let key = key.unwrap_or_default().try_into()?;

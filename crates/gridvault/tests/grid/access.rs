@@ -282,8 +282,9 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     grid.run_as("blue", "get b").exits(3);
 
     // Nor does it have an administrator delete it unawares.
-    grid.run("expire r --keep-last 2").succeeds();
-    grid.run("expire r --keep-last 2 --together").succeeds();
+    grid.run("expire r --keep-last 2").exits(1);
+    grid.run("expire r --keep-last 2 --together").exits(1);
+    grid.run("expire r --keep-last 2 --together --domain red").succeeds();
     grid.run_as("red", "put r --allow-empty").succeeds();
     grid.run("put r --allow-empty --replace --trust-pipe").succeeds();
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2", "r 4"]);

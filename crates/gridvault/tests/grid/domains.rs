@@ -73,6 +73,37 @@ fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     assert_eq!(grid.run("get ledger").succeeds().stdout, b"for blue");
 }
 
+#[test]
+fn no_command_changes_two_domains() {
+    let grid = Grid::up("");
+    grid.token("boss", "--role admin");
+    for domain in ["red", "blue"] {
+        grid.token(domain, &format!("--role write --domain {domain}"));
+        for key in ["db/dump", &format!("db/{domain}")].repeat(3) {
+            grid.run_as("boss", &format!("put {key} --domain {domain} -- echo {domain}")).succeeds();
+        }
+    }
+    let jobs = || grid.run("overdue --all --json").json_lines().iter().filter(|job| job["key"] == "db/dump").count();
+    for command in [
+        "expire db --keep-last 1",
+        "expire db --keep-last 1 --together",
+        "expire db --keep-last 1 --dry-run",
+        "expire db/dump --keep-last 1",
+        "rm db/dump",
+        "rm db/dump --at now",
+        "overdue --dismiss boss db/dump",
+    ] {
+        assert!(grid.run(command).exits(1).stderr.contains("--domain"), "{command}");
+    }
+    assert_eq!((listed(&grid, "--versions").len(), jobs()), (12, 2));
+
+    grid.run("expire db/red --keep-last 2").succeeds();
+    grid.run("expire db --keep-last 1 --domain blue").succeeds();
+    grid.run("overdue --dismiss boss db/dump --domain blue").succeeds();
+    let left = ["red", "blue"].map(|domain| listed(&grid, &format!("--versions --domain {domain}")).len());
+    assert_eq!((left, jobs()), ([5, 2], 1));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
     let grid = grid_with_one_key_in_three_domains();
