@@ -5,6 +5,7 @@ use std::{
     ffi::{OsStr, OsString},
     fmt::Display,
     io,
+    ops::Range,
     os::unix::ffi::OsStrExt,
     sync::{
         Arc,
@@ -40,6 +41,8 @@ const BRIEFLY: Duration = Duration::from_secs(1);
 const LONG: Duration = Duration::from_secs(3600);
 /// The size of read that programs are told to prefer.
 const BLOCK_BYTES: u32 = 128 << 10;
+/// Holes are shown as whole blocks of this size, as on a disk. QEMU takes a sector for zeros if a hole reaches into it.
+const HOLE_UNIT_BYTES: u64 = 4096;
 
 pub struct Filesystem {
     runtime: Handle,
@@ -132,19 +135,37 @@ impl State {
     async fn seek(&self, number: INodeNo, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64> {
         let node = self.inodes.get(number)?;
         let end = node.entry.file().map(|file| file.bytes).filter(|&end| offset < end).ok_or(Errno::ENXIO)?;
-        let is_hole = matches!(whence, Whence::Hole);
-        let found = match node.as_stream() {
-            Some(root) => {
-                let found = self.holes.next(&self.chunks.reader(root), root, offset, is_hole).await;
-                found.map_err(|error| failed(&node.place, error))?
+        let next = |offset, is_hole| self.next_byte(&node, handle, offset..end, is_hole);
+        let mut block = offset - offset % HOLE_UNIT_BYTES;
+        if !matches!(whence, Whence::Hole) {
+            let data = Some(next(block, false).await?).filter(|&data| data < end).ok_or(Errno::ENXIO)?;
+            return Ok(offset.max(data - data % HOLE_UNIT_BYTES));
+        }
+        loop {
+            block = next(block, true).await?.checked_next_multiple_of(HOLE_UNIT_BYTES).unwrap_or(end).min(end);
+            let data = next(block, false).await?;
+            if data == end || data - block >= HOLE_UNIT_BYTES {
+                return Ok(offset.max(block));
             }
-            None => match self.files.get(handle)?.within(offset..end).next().map_or(end..end, |(data, _)| data) {
+            block = data;
+        }
+    }
+
+    /// The first byte of `rest` that lies in one of the stored holes, or that does not. Those begin and end anywhere.
+    async fn next_byte(&self, node: &Node, handle: FileHandle, rest: Range<u64>, is_hole: bool) -> Result<u64> {
+        let Range { start, end } = rest;
+        match node.as_stream() {
+            _ if start == end => Ok(end),
+            Some(root) => {
+                let found = self.holes.next(&self.chunks.reader(root), root, start, is_hole).await;
+                found.map_err(|error| failed(&node.place, error))
+            }
+            None => Ok(match self.files.get(handle)?.within(rest).next().map_or(end..end, |(data, _)| data) {
                 data if !is_hole => data.start,
-                data if data.start == offset => data.end,
-                _ => offset,
-            },
-        };
-        Some(found).filter(|&found| is_hole || found < end).ok_or(Errno::ENXIO)
+                data if data.start == start => data.end,
+                _ => start,
+            }),
+        }
     }
 
     async fn list(&self, number: INodeNo) -> Result<FileHandle> {

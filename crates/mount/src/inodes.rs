@@ -28,7 +28,9 @@ impl Inodes {
 
     pub fn number(&self, node: &Node) -> INodeNo {
         let hash = self.keys[0].hash_one(node);
-        let number = match (&node.place, node.entry.file().filter(|file| file.data_bytes() > 0)) {
+        // The data of one file's hard links may lie at several places.
+        let placed = node.entry.file().filter(|file| file.data_bytes() > 0 && node.entry.link.is_none());
+        let number = match (&node.place, placed) {
             (Place::Within(shown, _), Some(file)) => {
                 // The bits that no place needs tell apart the few files that share one.
                 let spare_bits = shown.root.bytes.leading_zeros().saturating_sub(4);

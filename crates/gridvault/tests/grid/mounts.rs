@@ -157,3 +157,60 @@ fn a_machine_runs_from_its_backup_and_moves_to_its_own_disk() {
         qemu-img compare -F qcow2 -f raw ../disk vda.qcow2; (($(stat -c %s vda.qcow2) < 16 << 20)) && echo thin"#;
     assert_in_a_mount(before, script, "0 Images are identical. Images are identical. thin");
 }
+
+/// QEMU takes a sector for zeros if a hole reaches into it. The disks' pieces begin and end at any byte, and so do the disks.
+#[test]
+fn holes_are_whole_blocks_of_zeros_wherever_the_data_begins_and_ends() {
+    let before = r#"
+        mkdir in; python3 - <<'END'
+import random
+for seed in range(6):
+    draw = random.Random(seed)
+    with open(f"in/{seed}", "wb") as disk:
+        for _ in range(40):
+            disk.seek(draw.choice([0, draw.randrange(9000), draw.randrange(1 << 21)]), 1)
+            disk.write(draw.randbytes(draw.choice([1, draw.randrange(1, 600), draw.randrange(1, 200_000)])))
+        disk.truncate(disk.tell() + seed % 2 * draw.randrange(1 << 21))
+END
+        for seed in {0..5}; do gridvault put disk$seed in/$seed; done
+        mkfs.ext4 -q -b 1024 small.img 16M >&2; mkdir small; mount -o loop small.img small
+        for at in 1 300 703 1309; do echo data | dd of=small/file bs=1025 seek=$at conv=notrunc status=none; done
+        gridvault backup tree small"#;
+    let script = r#"
+        check() {
+            python3 - $1 $2 <<'END'
+import errno, os, sys
+shown, right = os.open(sys.argv[1], os.O_RDONLY), open(sys.argv[2], "rb").read()
+def seek(offset, whence):
+    try: return os.lseek(shown, offset, whence)
+    except OSError as error:
+        assert error.errno == errno.ENXIO
+        return len(right)
+offset = holes = 0
+while (start := seek(offset, os.SEEK_HOLE)) < len(right):
+    offset, holes = seek(start, os.SEEK_DATA), holes + 1
+    assert start % 4096 == 0 and (offset % 4096 == 0 or offset == len(right)), (start, offset)
+    assert start < offset and right.count(0, start, offset) == offset - start, (start, offset)
+    assert seek(offset - 1, os.SEEK_HOLE) == offset - 1 and seek(offset - 1, os.SEEK_DATA) == offset
+    assert start == 0 or seek(start - 1, os.SEEK_DATA) == start - 1
+assert holes > 1
+END
+            cp $1 copy; cmp copy $2
+            for cache in writeback none; do
+                qemu-img convert -T $cache -f raw -O raw $1 copy; cmp -n $(stat -c %s $2) copy $2
+            done
+            echo same
+        }
+        for seed in {0..5}; do gridvault get disk$seed got; cmp got in/$seed; check m/disk$seed/1 got; done
+        check m/tree/1/file small/file"#;
+    assert_in_a_mount(before, script, &["same"; 7].join(" "));
+}
+
+/// The name in the folder that has moved is read again, so the two names' data lie at two places.
+#[test]
+fn hard_links_are_one_file_though_they_were_read_on_two_nights() {
+    let before = r#"
+        mkdir -p in/{a,b}; head -c 1M /dev/urandom >in/a/file; ln in/a/file in/b/file; sleep 0.1
+        gridvault backup tree in; mv in/b in/c; gridvault backup tree in"#;
+    assert_in_a_mount(before, "stat -c %i m/tree/2/{a,c}/file | uniq | wc -l; cmp in/a/file m/tree/2/c/file", "1");
+}
