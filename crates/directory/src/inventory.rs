@@ -2,7 +2,7 @@
 //!
 //! A name that is gone when its turn comes was not always deleted: it, or a directory above it, may have been renamed
 //! or unmounted. And a directory that is moved during a scan may not be listed at all. So a backup scans again if any
-//! directory has changed, and merges that scan into what it has. What it has read is dropped only for a newer entry of
+//! directory has changed, and merges that scan into what it has. What it has read is dropped only for a newer reading of
 //! the same path, or once the same file has been read under its new name.
 
 #[cfg(target_os = "linux")]

@@ -174,6 +174,9 @@ pub enum Severity {
 impl Problem {
     /// Part of the format, since readers tell by it that a thing's content is all there.
     const ONLY_ATTRIBUTES: &str = "it is stored, but its attributes cannot all be read";
+    /// A warning that makes the version unproved.
+    const UNPROVED: &str = "it may be stored with zeros for data, since another program keeps it in the kernel's cache; \
+                            no older version is deleted for this one";
 
     fn new(severity: Severity, path: &Path, what: impl ToString) -> Self {
         Self { path: Path::new(".").join(path), what: what.to_string(), severity }

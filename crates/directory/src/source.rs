@@ -137,6 +137,7 @@ impl<Top> Source<Top> {
             why_unchecked.map(|_| Doubt::MountUnchecked),
         ];
         let findings = Findings {
+            is_unproved: problems.iter().any(|problem| problem.what == Problem::UNPROVED),
             has_omissions: missing.clone().next().is_some(),
             has_no_mounts: !is_a_mount_missing && mount_points.is_empty() && why_unchecked.is_none(),
             has_no_dead_bytes: live.gaps(self.sent_bytes).next().is_none(),

@@ -20,9 +20,11 @@ pub enum FileSystem {
     Foreign,
     /// NFS and CephFS.
     Network,
+    /// Its times are whatever its server says.
+    Smb,
     /// With virtiofs. Its times are whatever a program says.
     Fuse,
-    /// Such as SMB and squashfs, whose times mean no more.
+    /// Such as squashfs, whose times mean no more.
     Unknown,
 }
 
@@ -39,6 +41,7 @@ impl FileSystem {
             0x0102_1994 | 0x8584_58f6 => Self::Memory,
             0x4d44 | 0x2011_bab0 | 0x7366_746e => Self::Foreign,
             0x6969 | 0x00c3_6400 => Self::Network,
+            0xff53_4d42 | 0xfe53_4d42 => Self::Smb,
             0x6573_5546 => Self::Fuse,
             _ => Self::Unknown,
         }
@@ -46,7 +49,7 @@ impl FileSystem {
 
     /// Whether every change goes through this kernel, which can therefore tell of it.
     pub fn is_local(self) -> bool {
-        !matches!(self, Self::Network | Self::Fuse | Self::Unknown)
+        !matches!(self, Self::Network | Self::Smb | Self::Fuse | Self::Unknown)
     }
 
     /// Whether it is local, and moves a file's times at the first write through any new descriptor or mapping.

@@ -12,26 +12,29 @@ use std::{
     io::{self, ErrorKind, Read},
     num::NonZero,
     os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use memmap2::{MmapOptions, MmapRaw};
 use nix::sys::resource::{UsageWho, getrusage};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl},
+    fs::{Advice, OFlags, fadvise, fcntl_getfl},
     param::page_size,
 };
 
-use crate::absent_ranges;
+use crate::{absent_ranges, direct_reads::DirectReads};
 
 /// A read fails once its page has been found in the cache this often. Another program may have brought it in.
 const MAX_SIGHTINGS: usize = 4;
 /// Without a witness, a read is believed once its page has been absent this often.
 const LOOKS: usize = 24;
 
+#[derive(Default)]
 pub(crate) struct FuseReads {
-    former_flags: OFlags,
     witness: Mutex<Witness>,
+    /// A read has been passed on although its page could not be dropped, and so showed nothing.
+    pub is_unproved: AtomicBool,
 }
 
 #[derive(Default)]
@@ -52,25 +55,20 @@ enum Look {
 }
 
 impl FuseReads {
-    /// The flag is set after the opening, since many servers pass it on to a file that needs aligned buffers.
-    pub fn begin(file: &File) -> Option<Self> {
-        let former_flags = fcntl_getfl(file).ok()?;
-        fcntl_setfl(file, former_flags | OFlags::DIRECT).ok()?;
-        Some(Self { former_flags, witness: Mutex::default() })
-    }
-
-    /// Another program may share the open file, as with stdin.
-    pub fn end(&self, file: &File) {
-        let _ = fcntl_setfl(file, self.former_flags);
-    }
-
     /// For a file of `file_bytes`. Fails if the server keeps giving less than the kernel does.
-    pub fn read_at(&self, file: &File, file_bytes: u64, into: &mut [u8], offset: u64) -> io::Result<usize> {
+    pub fn read_at(
+        &self,
+        direct: &DirectReads,
+        file: &File,
+        file_bytes: u64,
+        into: &mut [u8],
+        offset: u64,
+    ) -> io::Result<usize> {
         let (mut end, mut sightings) = (file_bytes.min(offset + into.len() as u64), 0);
         for looks in 1..LOOKS + MAX_SIGHTINGS {
             // A page cannot be its own witness.
             let era = if offset < end && end > page_size() as u64 { self.era(file) } else { None };
-            let bytes = self.directly(file, || file.read_at(into, offset))?;
+            let bytes = direct.read(file, || file.read_at(into, offset))?;
             let look = || look_for(file, &into[..bytes], offset);
             match look() {
                 Look::Needless => return Ok(bytes),
@@ -80,6 +78,7 @@ impl FuseReads {
                 Look::Absent => {}
                 // A backing file's page stays, and a mapped one if the server keeps the cache. Neither tells of this read.
                 _ if (0..MAX_SIGHTINGS).all(|_| self.empty_cache(file).is_ok() && look() == Look::Cached) => {
+                    self.is_unproved.store(true, Relaxed);
                     return Ok(bytes);
                 }
                 _ if sightings + 1 == MAX_SIGHTINGS => break,
@@ -91,22 +90,11 @@ impl FuseReads {
     }
 
     /// For a file that can be read only once, and has come to `offset`.
-    pub fn read_on(&self, mut file: &File, into: &mut [u8], offset: u64) -> io::Result<usize> {
-        let bytes = self.directly(file, || file.read(into))?;
+    pub fn read_on(&self, direct: &DirectReads, mut file: &File, into: &mut [u8], offset: u64) -> io::Result<usize> {
+        let bytes = direct.read(file, || file.read(into))?;
         match look_for(file, &into[..bytes], offset) {
             Look::Needless | Look::Absent => Ok(bytes),
             Look::Cached | Look::Gone => Err(short_read()),
-        }
-    }
-
-    fn directly(&self, file: &File, mut read: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
-        match read() {
-            // The reads go on to a file system that wants them aligned, and keeps a cache of its own.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                self.end(file);
-                read()
-            }
-            outcome => outcome,
         }
     }
 

@@ -24,7 +24,7 @@ use rustix::{
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
-use crate::{FileSystem, fuse_reads::FuseReads};
+use crate::{FileSystem, direct_reads::DirectReads, fuse_reads::FuseReads};
 
 const RWF_DONTCACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 /// Absent pages are noted, and dropped, a window at a time. Concurrent reads are less than a window apart.
@@ -45,6 +45,8 @@ pub struct UncachedFile {
     /// For each window that has been noted, the ranges that were not cached.
     absent: Mutex<BTreeMap<u64, Vec<Range<u64>>>>,
     /// If it is set, reads pass the cache by.
+    direct: Option<DirectReads>,
+    /// Only FUSE finishes a short direct read through the cache.
     fuse: Option<FuseReads>,
 }
 
@@ -53,8 +55,10 @@ impl UncachedFile {
     pub fn new(file: File, stat: &Stat, kind: FileSystem) -> Self {
         let bytes = if FileType::from_raw_mode(stat.st_mode).is_file() { stat.st_size as u64 } else { u64::MAX };
         let is_read_at_once = bytes <= SMALL_BYTES.min(stat.st_blocks as u64 * 512);
-        let fuse = (kind == FileSystem::Fuse).then(|| FuseReads::begin(&file)).flatten();
-        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default(), fuse }
+        let is_a_share = matches!(kind, FileSystem::Fuse | FileSystem::Network | FileSystem::Smb);
+        let direct = is_a_share.then(|| DirectReads::begin(&file)).flatten();
+        let fuse = (kind == FileSystem::Fuse).then(FuseReads::default);
+        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default(), direct, fuse }
     }
 
     pub fn of(file: File) -> io::Result<Self> {
@@ -68,8 +72,10 @@ impl UncachedFile {
 
     /// Like [`FileExt::read_at`].
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
-        if let Some(fuse) = &self.fuse {
-            return fuse.read_at(&self.file, self.bytes, into, offset);
+        match (&self.direct, &self.fuse) {
+            (Some(direct), Some(fuse)) => return fuse.read_at(direct, &self.file, self.bytes, into, offset),
+            (Some(direct), None) => return direct.read(&self.file, || self.file.read_at(into, offset)),
+            (None, _) => {}
         }
         let has_dontcache = self.has_dontcache.load(Relaxed);
         let will_evict = !(self.is_read_at_once && has_dontcache) && self.move_to(offset / WINDOW_BYTES);
@@ -83,6 +89,11 @@ impl UncachedFile {
             }
             outcome => Ok(outcome?),
         }
+    }
+
+    /// Whether all that has been read is known to be the file's own, and no zeros that the kernel has made up.
+    pub fn is_proved(&self) -> bool {
+        self.fuse.as_ref().is_none_or(|fuse| !fuse.is_unproved.load(Relaxed))
     }
 
     /// For an input that can be read only from front to back.
@@ -119,7 +130,7 @@ impl UncachedFile {
 impl Drop for UncachedFile {
     fn drop(&mut self) {
         self.evict(self.absent.lock().values().flatten());
-        self.fuse.iter().for_each(|fuse| fuse.end(&self.file));
+        self.direct.iter().for_each(|direct| direct.end(&self.file));
     }
 }
 
@@ -130,8 +141,13 @@ struct Stream {
 
 impl Read for Stream {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let Some(fuse) = &self.input.fuse else { return self.input.file.read(into) };
-        fuse.read_on(&self.input.file, into, self.offset).inspect(|bytes| self.offset += *bytes as u64)
+        let mut file = &self.input.file;
+        match (&self.input.direct, &self.input.fuse) {
+            (Some(direct), Some(fuse)) => fuse.read_on(direct, file, into, self.offset),
+            (Some(direct), None) => direct.read(file, || file.read(into)),
+            (None, _) => file.read(into),
+        }
+        .inspect(|bytes| self.offset += *bytes as u64)
     }
 }
 
@@ -154,4 +170,29 @@ pub fn absent_ranges(file: &File, start: u64, bytes: usize) -> io::Result<Vec<Ra
         (run[0] & 1 == 0).then_some(range)
     });
     Ok(runs.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustix::fs::{OFlags, fcntl_getfl, fstat};
+
+    use super::*;
+
+    /// A local file stands in for the share's. It also refuses reads that are not aligned, as some shares do.
+    #[test]
+    fn nfs_and_smb_are_read_past_the_cache_and_at_any_offset() {
+        for kind in [FileSystem::Network, FileSystem::Smb] {
+            // The temporary folder may be in memory.
+            let mut file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+            file.write_all(b"a ledger").unwrap();
+            let is_direct = || fcntl_getfl(&file).unwrap().contains(OFlags::DIRECT);
+            let input = UncachedFile::new(file.try_clone().unwrap(), &fstat(&file).unwrap(), kind);
+            assert!(is_direct());
+            assert_eq!(crate::piece_at(&input, 2, 100).unwrap(), &b"ledger"[..]);
+            drop(input);
+            assert!(!is_direct());
+        }
+    }
 }

@@ -53,6 +53,10 @@ impl UncachedFile {
         self.0.seek_read(into, offset)
     }
 
+    pub fn is_proved(&self) -> bool {
+        true
+    }
+
     pub fn into_stream(self) -> impl Read + Send {
         self.0
     }

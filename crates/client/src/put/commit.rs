@@ -28,7 +28,7 @@ impl Commit<'_> {
             let time = session.client.time_of_start(key, started).boxed().await?;
             options.began.get_or_init(|| time);
         }
-        facts.is_unproved = options.is_unproved || is_late(options);
+        facts.is_unproved |= options.is_unproved || is_late(options);
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
         for _ in 0..MAX_TRIES {
             session.client.gateways.saw_epoch(receipt.epoch);
@@ -71,6 +71,7 @@ impl Commit<'_> {
     fn facts(&self, mut findings: Findings, bytes: u64) -> Facts {
         let Backup { session, options, .. } = self.backup;
         findings.add(options.findings.clone());
+        findings.is_unproved |= options.last_check.as_ref().is_some_and(|check| !check.is_proved());
         let epoch = session.client.gateways.epoch();
         let order = options.uptime.map(|read| read());
         Facts {

@@ -128,6 +128,11 @@ impl PutOptions {
 /// Checks that what a source gave is fit to be a version. It may take long: the receipts are renewed meanwhile.
 pub trait LastCheck: Debug + Send + Sync {
     fn run(self: Arc<Self>) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Asked after the check has passed. If not, the version is [unproved](gridvault_api::Facts::is_unproved).
+    fn is_proved(&self) -> bool {
+        true
+    }
 }
 
 /// Ends the stream of an unfinished backup with whatever its source needs to go on, such as a catalog.

@@ -18,7 +18,7 @@ use crate::{
     Entry, Problem, Stamp, Time,
     boundary::Glimpse,
     cursor::Cursor,
-    items::Item,
+    items::{Item, Items},
     metadata::{describe, describe_stamp},
     stamps::{is_in_tick, is_settled_by},
 };
@@ -119,6 +119,32 @@ impl Inventory {
         self.items.edit(|_, Item { seen, .. }| {
             seen.has_lost_its_number |= numbers.contains(&seen.identity.device_and_inode())
         })
+    }
+
+    /// Brings back the `earlier` reading of each path whose successor went before it could be read. That was made during the
+    /// backup, so nothing follows it, and yet the name may have been absent only for a moment.
+    pub fn fall_back_on(&mut self, earlier: Items) -> io::Result<()> {
+        if !self.items.has.gone {
+            return Ok(());
+        }
+        let mut walk = earlier.into_walk();
+        let mut next = walk.next();
+        self.items.edit(|path, item| {
+            if item.seen.state != State::Gone || !item.seen.is_new || item.entry.is_directory() {
+                return;
+            }
+            while matches!(next, Ok(Some(_))) && walk.path() < path {
+                next = walk.next();
+            }
+            if let Ok(Some(Item { entry, seen })) = &next
+                && walk.path() == path
+                && seen.state == State::Kept
+                && !entry.is_directory()
+            {
+                *item = Item { entry: entry.clone(), seen: Seen { is_former: true, ..*seen } };
+            }
+        })?;
+        next.map(drop)
     }
 
     /// Records as lost what is gone because another file system has taken the place of its own.

@@ -20,7 +20,7 @@ use rustix::{
 
 use super::{BATCH_BYTES, Reader, Round, SMALL_FILE_BYTES, Unread, second_reading};
 use crate::{
-    Entry, File, Kind,
+    Entry, File, Kind, Problem,
     cursor::{Cursor, open, refresh},
     hashes::stamp_if_hashed,
     inventory::{Seen, mount_of},
@@ -92,7 +92,7 @@ impl Round for LinuxRound<'_> {
         let (mut cursor, mut kinds) = (Cursor::new(self.top), HashMap::new());
         move |reader, file| {
             let path = file.path();
-            cursor.insist(&path, |cursor| watched(&path, || reader.read_file(self, &mut kinds, cursor, file)))
+            cursor.insist(&path, false, |cursor| watched(&path, || reader.read_file(self, &mut kinds, cursor, file)))
         }
     }
 }
@@ -158,8 +158,13 @@ impl Reader<'_> {
         if !is_sound {
             fresh.is_torn = !self.read_anew(&source, kind, after, &mut fresh)?;
         }
-        let stamp = stamp.filter(|_| is_steady && is_sound && failure.is_none()).map(|(stamp, _)| stamp);
-        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp.or(content.filter(|_| is_sound)));
+        // Only a proved reading leaves a stamp, so one that is just like the last is proved by that.
+        let is_proved = source.is_proved() || is_sound && content.is_some() && content == seen.last_reading;
+        if !is_proved {
+            self.output.problems.push(Problem::warning(&directory.join(entry.os_name()), Problem::UNPROVED));
+        }
+        let stamp = stamp.filter(|_| is_steady && failure.is_none()).map(|(stamp, _)| stamp);
+        fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp.or(content).filter(|_| is_sound && is_proved));
         seen.hash = stamp_if_hashed(&fresh).map(|_| self.output.strong_hasher.finalize().into());
         let failure = failure.map(|why| self.options.missing_attributes(&directory.join(entry.os_name()), why));
         self.output.problems.extend(failure);

@@ -140,9 +140,10 @@ impl Source<OwnedFd> {
             return Err(io::Error::other("the directory itself was deleted during the backup").into());
         }
         inventory.doubt(&moves.take_reused_numbers())?;
-        let mut inventory = inventory.merge(later)?;
+        let (earlier, mut inventory) = (inventory.items.clone(), inventory.merge(later)?);
         // These files may have been written since their file system was synced, so they get no stamps.
         self.read(&mut inventory, None, &Mutex::default())?;
+        inventory.fall_back_on(earlier)?;
         let stale = inventory.stale_directories(&self.top, scanned, usize::MAX)?;
         wait_for_reports_along(&self.top, &stale);
         Ok((inventory, stale.is_empty()))

@@ -193,6 +193,10 @@ impl LastCheck for SecondReading {
     fn run(self: Arc<Self>) -> BoxFuture<'static, io::Result<()>> {
         Box::pin(async { tokio::task::spawn_blocking(move || self.compare()).await? })
     }
+
+    fn is_proved(&self) -> bool {
+        self.input.is_proved()
+    }
 }
 
 impl std::fmt::Debug for SecondReading {

@@ -224,3 +224,25 @@ fn an_attribute_that_is_listed_and_not_found_is_read_again_or_named_as_missing()
         truncate -s 1M failures; gridvault backup nas view || echo $?; gridvault files nas | grep -c 'missing.*odd.*attributes'"#;
     assert_prints(&(through_fuse(&format!("{FAILS}{quirks}")) + script), "alice 1 1");
 }
+
+/// A mapped page of a share that keeps the cache cannot be dropped, so nothing tells made-up zeros from true ones.
+#[test]
+fn a_reading_that_a_mapped_page_leaves_unproved_replaces_nothing_unless_it_is_as_last_night() {
+    let quirks = r#"
+    def read(self, path, size, offset, fh):
+        os.stat(path.replace("/real/", "/view/"))
+        return os.pread(fh, max(0, min(size, 50000 - offset)) if os.path.exists("broken") else size, offset)"#;
+    let script = r#"
+        mapped() { python3 -c "if True:
+            import mmap, os, subprocess, sys
+            file = os.open('view/file', os.O_RDONLY); os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+            pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[:]
+            print(subprocess.call(sys.argv[1:]))" gridvault "$@"; }
+        (head -c 90000 /dev/urandom; head -c 10000 /dev/zero) >real/file
+        gridvault put one view/file; gridvault backup all view; mapped backup all view --replace
+        touch broken; mapped put one view/file --replace 2>said; grep -c 'may have zeros' said
+        mapped backup all view --replace; mapped backup all view --replace
+        gridvault get one --version 1 | cmp - real/file; gridvault restore all - file --version 2 | cmp - real/file"#;
+    let server = through_fuse(quirks).replace("nothreads=True", "nothreads=False, kernel_cache=True");
+    assert_prints(&(server + script), "0 1 1 1 1");
+}

@@ -211,3 +211,34 @@ print("never")
 END"#;
     assert_prints(script, "never");
 }
+
+/// btrfs leaves a name out of a listing if it is replaced while that runs.
+#[test]
+fn a_file_that_is_saved_by_renaming_in_a_large_folder_is_in_every_version() {
+    let script = r#"
+        truncate -s 300M image; mkfs.btrfs -q image >&2; mkdir pool; mount -o loop image pool
+        (cd pool; seq -f session-%06g 30000 | xargs touch state)
+        python3 -c 'if True:
+            import os, time
+            while True: open("pool/new", "w").close(); os.rename("pool/new", "pool/state"); time.sleep(0.001)' &
+        trap "kill $!" EXIT
+        for night in 1 2 3; do gridvault backup app pool --replace; gridvault files app state | grep -o 'state$'; done"#;
+    assert_prints(script, "state state state");
+}
+
+#[test]
+fn a_folder_that_is_exchanged_while_it_is_read_loses_no_name() {
+    let script = r#"
+        mkdir -p site/live; touch site/live/page-{1..1200}
+        python3 -c 'if True:
+            import ctypes, os, shutil, time
+            while True:
+                os.mkdir("stage")
+                for name in os.listdir("site/live"): open(f"stage/{name}", "wb").write(os.urandom(40_000))
+                assert ctypes.CDLL(None).renameat2(-100, b"stage", -100, b"site/live", 2) == 0
+                shutil.rmtree("stage"); open("published", "w").close(); time.sleep(0.3)' &
+        trap "kill $!" EXIT
+        until test -e published; do kill -0 $!; sleep 0.1; done
+        for night in 1 2; do gridvault backup site site --replace --limit 20MiB; gridvault files site | grep -c live/page; done"#;
+    assert_prints(script, "1200 1200");
+}

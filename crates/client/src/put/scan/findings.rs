@@ -11,6 +11,8 @@ pub struct Findings {
     ///
     /// [incomplete]: gridvault_api::Root::is_incomplete
     pub has_omissions: bool,
+    /// Nothing proves that all that was read is the source's own. See [`Facts::is_unproved`].
+    pub is_unproved: bool,
     /// This directory holds nothing but directories.
     pub has_no_files: bool,
     /// See [`Facts::has_no_mounts`].
@@ -34,6 +36,7 @@ impl Findings {
 
     pub(crate) fn add(&mut self, more: Self) {
         self.has_omissions |= more.has_omissions;
+        self.is_unproved |= more.is_unproved;
         self.has_no_files |= more.has_no_files;
         self.has_no_mounts |= more.has_no_mounts;
         self.has_no_dead_bytes |= more.has_no_dead_bytes;
@@ -46,6 +49,7 @@ impl Findings {
     pub(crate) fn into_facts(self, kind: Kind, sealer: &Sealer) -> Facts {
         let Self {
             has_omissions,
+            is_unproved,
             has_no_files,
             has_no_mounts,
             has_no_dead_bytes,
@@ -59,6 +63,7 @@ impl Findings {
         let hash = |name: &Vec<u8>| sealer.name(name).0.last_chunk().copied();
         Facts {
             completeness: if has_omissions { Completeness::Incomplete } else { Completeness::Complete },
+            is_unproved,
             has_files: (kind == Kind::Directory).then_some(!has_no_files),
             has_no_mounts,
             has_no_dead_bytes,

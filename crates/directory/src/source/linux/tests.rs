@@ -1,6 +1,7 @@
 //! Changes a tree at chosen moments of a backup's scans.
 
 mod overlay;
+mod replaced;
 
 use std::{fmt, fs, sync::Arc};
 
@@ -35,9 +36,9 @@ impl Tree {
 
     /// Backs up all but `outside`. Calls `change` whenever a directory has been listed and its names are yet to be looked up, with the number of the
     /// scan and the directory's path. Returns the paths that are kept, and those that are named as missing.
-    fn back_up(self, change: fn(&Tree, usize, &str)) -> (Vec<PathBuf>, Vec<PathBuf>) {
+    fn back_up(self, change: impl Change) -> (Vec<PathBuf>, Vec<PathBuf>) {
         let top = Arc::new(open_top(self.0.path()).unwrap());
-        let meddler = Meddler { tree: self, scans: Mutex::new(0), change };
+        let meddler = Meddler { tree: self, scans: Mutex::new(0), change: Box::new(change) };
         let exclusions = Exclusions::new("/".as_ref(), [Pattern::typed("/outside")]).unwrap();
         let options = BackupOptions { own_store: Some(Arc::new(meddler)), exclusions, ..BackupOptions::default() };
         let mut inventory = scan(&top, &options, None).unwrap();
@@ -54,11 +55,15 @@ impl Tree {
     }
 }
 
+trait Change: Fn(&Tree, usize, &str) + Send + Sync + 'static {}
+
+impl<F: Fn(&Tree, usize, &str) + Send + Sync + 'static> Change for F {}
+
 /// A scan asks it about each directory that it has listed.
 struct Meddler {
     tree: Tree,
     scans: Mutex<usize>,
-    change: fn(&Tree, usize, &str),
+    change: Box<dyn Change>,
 }
 
 impl OwnStore for Meddler {
