@@ -412,3 +412,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 ## After 1870718e
 
 - [4910](4910-opening-level-13.md) Opening level 13
+- 5200 [The order of two grids' versions](5200-the-order-of-two-grids-versions.md)

@@ -22,6 +22,7 @@ mod jobs;
 mod level;
 pub mod marks;
 pub mod plain;
+pub mod precedence;
 mod request;
 mod root;
 mod series;

@@ -291,7 +291,8 @@ pub struct Retention {
     pub held_until_ms: u64,
 }
 
-/// The versions of this grid between which a copy stands in its source. They place it, whatever the dates say.
+/// The versions of this grid between which a copy is known to belong: after `older` and all before that, and before `newer`
+/// and all after that. They place it, whatever the dates say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Neighbours {
     /// Each is 0 if there is none.

@@ -151,14 +151,14 @@ pub struct Root {
     /// When this grid accepted the root. It differs from `time_ms` only for a copy, or if the wall clocks were behind the
     /// guarded time. Ages count from this.
     pub arrived_ms: u64,
-    /// Set in a copy that was not its key's newest version when it arrived.
+    /// Set in a copy that was not known to be its key's newest version when it arrived. See [`crate::precedence`].
     pub behind: Option<Behind>,
 }
 
 /// The place of a copy that is older than its number says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Behind {
-    /// It is just older than this version, which may be gone.
+    /// It is just older than this version, which may be gone. With its own number, it went on top.
     pub version: Version,
     /// Orders the copies that are behind one version.
     pub rank: u64,

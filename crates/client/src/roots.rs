@@ -113,25 +113,20 @@ impl Client {
         look_up(&Session::new(self), key, version).await
     }
 
-    /// Fails if `newest` may not be its key's newest version. See [`api::expiry::rival_of_newest`].
-    pub async fn confirm_as_newest(&self, newest: &Root) -> Result<()> {
-        let list = async |after| {
-            let roots =
-                self.pages_of(newest.key.clone(), ListRequest { all_versions: true, after, ..Default::default() });
-            roots.try_filter(|root| ready(root.domain == newest.domain)).try_collect::<Vec<_>>().await
-        };
-        // The rival of a version that was written here has a higher number, and most have none.
-        if !newest.is_copy() && list(Some((newest.key.clone(), newest.version))).await?.is_empty() {
+    /// Fails if `newest`, which a lookup or a listing has given as its key's newest version, is
+    /// [contested](Root::is_contested). The error names both.
+    pub async fn confirm_as_newest(&self, newest: &Root, last_known: bool) -> Result<()> {
+        if !newest.is_contested() {
             return Ok(());
         }
-        let Some(rival) = api::expiry::rival_of_newest(&list(None).await?).cloned() else { return Ok(()) };
-        let [one, other] =
-            [newest, &rival].map(|it| format!("version {}, of {}", it.version, api::rfc3339(it.time_ms)));
-        Err(Error::Refused(api::Error::Invalid(format!(
-            "two grids have written {}, and a clock was wrong, so its newest is either {one}, or {other}; choose one by \
-             its number, as with --version",
-            newest.key
-        ))))
+        let all =
+            self.pages_of(newest.key.clone(), ListRequest { all_versions: true, last_known, ..Default::default() });
+        let all: Vec<_> = all.try_filter(|root| ready(root.domain == newest.domain)).try_collect().await?;
+        let stored = all.iter().find(|root| root.id == newest.id).unwrap_or(newest);
+        match api::precedence::rival_of(stored, all.iter()) {
+            Some(rival) => Err(Error::Refused(api::Error::unordered(newest, rival))),
+            None => Ok(()),
+        }
     }
 
     /// The key's newest version in this client's own domain, which is the version that a put would follow.
@@ -200,7 +195,7 @@ impl Client {
         self.pages_of(key.clone(), ListRequest { all_versions, ..ListRequest::default() })
     }
 
-    fn pages_of(&self, key: Key, request: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
+    pub(crate) fn pages_of(&self, key: Key, request: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
         let roots = self.pages(ListRequest { prefix: key.to_string(), for_one_key: true, ..request });
         roots.try_take_while(move |root| ready(Ok(root.key == key)))
     }

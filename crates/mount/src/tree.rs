@@ -147,7 +147,7 @@ impl Tree {
             (Place::Folder(prefix), Some(Name::Version(version))) => {
                 let Some(root) = self.look_up(prefix, version).await? else { return Ok(None) };
                 if version.is_none() {
-                    self.client.confirm_as_newest(&root).await?;
+                    self.client.confirm_as_newest(&root, false).await?;
                 }
                 if is_marker(&root) {
                     return Ok(None);

@@ -26,10 +26,11 @@ impl Question for LookUp {
 
     fn answer(&self, roots: &Roots, _: &Tokens, access: &Access) -> Result<Self::Reply> {
         access.admits(&self.by)?;
-        if self.version.is_none() {
-            roots.check_unambiguous(&self.by, &self.key)?;
+        if self.version.is_some() {
+            return Ok(roots.look_up(&self.by, &self.key, self.version).cloned());
         }
-        Ok(roots.look_up(&self.by, &self.key, self.version).cloned())
+        roots.check_unambiguous(&self.by, &self.key)?;
+        Ok(roots.look_up(&self.by, &self.key, None).map(|newest| roots.as_newest(newest)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! `ListObjects`, `ListObjectsV2` and `ListObjectVersions`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
 use gridvault_api::{Behind, Key, ListRequest, MAX_LISTED, Role, Root, Version};
@@ -119,7 +119,8 @@ struct Page {
 
 async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: Option<Owner>) -> S3Result<Page> {
     let walk = query.walk(&caller.client, "").after(&query.key(after), Version::default());
-    let (mut walk, mut page, mut last) = (walk.showing(&|root| !is_delete_marker(root)), Page::default(), None);
+    let is_shown = |root: &Root| !is_delete_marker(root) || root.is_contested();
+    let (mut walk, mut page, mut last) = (walk.showing(&is_shown), Page::default(), None);
     let mut room = query.room();
     while let Some(entry) = walk.next().await.s3()? {
         if !room.take(entry.key()) {
@@ -134,7 +135,12 @@ async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: 
                 page.objects.push(dto::Object {
                     key: query.encoded(query.name(last.insert(object.root.key.to_string()))),
                     size: Some(length(object.root.bytes)),
-                    e_tag: Some(object.etag()),
+                    // One key must not fail a bucket's listing. No client takes this tag for that of what it has.
+                    e_tag: Some(if object.root.is_contested() {
+                        ETag::Strong("contested".into())
+                    } else {
+                        object.etag()
+                    }),
                     last_modified: Some(modified(&object.root)),
                     storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
                     checksum_algorithm: checksum.map(|checksum| vec![checksum.algorithm.name()]),
@@ -203,18 +209,24 @@ pub async fn objects_v2(caller: &Caller, input: ListObjectsV2Input) -> S3Result<
 struct History {
     /// The newest of the versions that are still to be listed, up to about a page of them.
     versions: VecDeque<Object>,
-    /// The [`gridvault_api::Root::order`] of the newest.
+    /// The [`gridvault_api::Root::order`] of the newest, unless that is contested.
     latest: Option<(Behind, Version)>,
     /// How many were written with the id "null". If an older release has left several, each goes by its number.
     nulls: usize,
+    /// The grids to which they were first written.
+    grids: BTreeSet<Option<u64>>,
 }
 
 impl History {
+    async fn latest_of(caller: &Caller, key: &Key) -> S3Result<Option<(Behind, Version)>> {
+        let newest = caller.client.look_up(key, None).await.if_found()?;
+        Ok(newest.filter(|root| !root.is_contested()).map(|root| root.order()))
+    }
+
     /// Over `most` of the versions before this one, or all of them, without reading the others. `None` if one of them was
     /// written as "null", since what it is called depends on the others, or if one is a late copy.
     async fn below(caller: &Caller, key: &Key, version: Version, most: usize) -> S3Result<Option<Self>> {
-        let latest = caller.client.look_up(key, None).await.if_found()?.map(|root| root.order());
-        let mut history = Self { latest, ..Self::default() };
+        let mut history = Self { latest: Self::latest_of(caller, key).await?, ..Self::default() };
         while history.versions.len() <= most {
             let request = ListRequest {
                 prefix: key.to_string(),
@@ -338,6 +350,9 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     while !page.is_truncated {
         let entry = walk.next().await.s3()?;
         if !matches!(&entry, Some(Entry::Root(root)) if key.as_ref() == Some(&root.key)) {
+            if let Some(key) = key.as_ref().filter(|_| history.grids.len() > 1) {
+                history.latest = History::latest_of(caller, key).await?;
+            }
             page.add(&query, std::mem::take(&mut history), &caller.owner());
         }
         match entry.filter(|_| !page.is_truncated) {
@@ -350,6 +365,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
             Some(Entry::Root(root)) => {
                 let (order, object) = (root.order(), Object::from(root));
                 (key, history.latest) = (Some(object.root.key.clone()), history.latest.max(Some(order)));
+                history.grids.insert(object.root.first_grid());
                 history.nulls += usize::from(object.description.is_null());
                 if object.root.key.as_str() != marked || Some(order) < below {
                     let place = history.versions.partition_point(|other| other.root.order() < order);

@@ -19,18 +19,21 @@ use std::{
 
 pub use jiff::tz::TimeZone;
 
-use self::order::{Dating, as_begun, as_merged_anew, interleave, other_readings, sort_as_written, surely_newer};
+use self::order::{
+    Dating, as_begun, as_merged_anew, as_redated, interleave, other_readings, sort_as_written, surely_newer,
+    without_rivals,
+};
 pub use self::{
     inquiry::Inquiry,
-    order::{last_sign_of_a_rival, rival_of_newest},
     rules::{NamedRules, Policy},
 };
-use crate::{Doubt, Facts, Root};
+use crate::{
+    Doubt, Facts, Root,
+    precedence::{MAX_SKEW_MS, last_rival},
+};
 
 /// For this long, a version pushes no older one out if its token may not delete. The token may have been stolen.
 pub const PROBATION: Duration = Duration::from_secs(7 * 24 * 3600);
-/// How far a version's time may be ahead of the grid's, and raise no doubt.
-const MAX_SKEW_MS: u64 = 60_000;
 /// The rules are applied once for each set of mounts. Versions with older sets displace none.
 const MAX_SETS_OF_MOUNTS: usize = 16;
 
@@ -42,7 +45,7 @@ pub struct Judge {
     pub now_ms: u64,
     /// Says when hours and days begin.
     pub zone: TimeZone,
-    /// Whether a date alone may tell which of two keys is the newer.
+    /// Whether a date alone may tell which of two keys is the newer, or of two grids' versions.
     pub trusts_dates: bool,
     /// Whether to do without the [`PROBATION`], and so without word from a copy's source.
     pub trusts_appends: bool,
@@ -181,6 +184,18 @@ struct Backup<'a> {
     is_believed: bool,
     /// Set once it has taken a place, in any reading of the series.
     is_successor: &'a Cell<bool>,
+    /// How far its dates are taken to be behind.
+    lag_ms: u64,
+}
+
+impl Backup<'_> {
+    fn began_ms(&self) -> u64 {
+        self.root.began_ms.saturating_add(self.lag_ms)
+    }
+
+    fn time_ms(&self) -> u64 {
+        self.root.time_ms.saturating_add(self.lag_ms)
+    }
 }
 
 impl Root {
@@ -235,7 +250,7 @@ impl Judge {
             reasons.extend(root.is_locked(self.now_ms).then_some(Reason::Locked));
             reasons.extend((root.is_delete_marker() && !self.deletes_markers).then_some(Reason::LeftToS3));
         }
-        keep_signs_of_rivals(series, &mut verdict);
+        keep_last_rivals(series, &mut verdict);
         keep_markers(&all, &mut verdict);
         keep_markers(&believed, &mut verdict);
         let is_successor = |it: &Backup| it.is_successor.get() || verdict[it.index] == [Reason::UnknownOrder];
@@ -317,18 +332,27 @@ impl Judge {
             |it: &Root| if it.began_ms > it.time_ms.saturating_add(MAX_SKEW_MS) { u64::MAX } else { it.began_ms };
         let dates: [(_, Dating); 2] =
             [(if has_several_keys { self.policy } else { periods }, |root| root.time_ms), (periods, start)];
-        let mut read = |policy: Policy, places: Vec<usize>, reason| {
-            if !places.iter().copied().eq(0..series.len()) {
+        let mut read = |policy: Policy, series: &[Backup], places: Vec<usize>, reason| {
+            if !places.iter().copied().eq(0..series.len()) || series.iter().any(|backup| backup.lag_ms > 0) {
                 let kept = policy.apply(&Vec::from_iter(places.iter().map(|&place| series[place])), &self.zone);
                 spare(&mut verdict, places.into_iter().zip(kept.iter().map(|it| !it.is_empty())), reason);
             }
         };
-        read(self.policy, as_begun(series), Reason::BeganLater);
-        read(self.policy, as_merged_anew(series), Reason::DoubtfulDate);
+        read(self.policy, series, as_begun(series), Reason::BeganLater);
+        read(self.policy, series, as_merged_anew(series), Reason::DoubtfulDate);
         for (policy, date) in dates {
             for places in other_readings(series, date, latest_ms) {
-                read(policy, places, Reason::DoubtfulDate);
+                read(policy, series, places, Reason::DoubtfulDate);
             }
+        }
+        let [guarded, earliest, latest] = as_redated(series, latest_ms);
+        let (as_written, within) = (|| Vec::from_iter(0..series.len()), self.policy.within);
+        read(self.policy, &guarded, as_begun(&guarded), Reason::DoubtfulDate);
+        read(periods, &guarded, as_written(), Reason::DoubtfulDate);
+        read(periods, &earliest, as_written(), Reason::DoubtfulDate);
+        read(Policy { within, ..Policy::default() }, &latest, as_written(), Reason::DoubtfulDate);
+        for places in without_rivals(series).into_iter().filter(|_| !self.trusts_dates) {
+            read(self.policy, series, places, Reason::UnknownOrder);
         }
         if has_several_keys {
             let is_ahead = series.iter().map(|backup| backup.root.time_ms > latest_ms);
@@ -359,7 +383,7 @@ fn backups<'a>(series: &'a [Root], successors: &'a [Cell<bool>], together: bool)
             grade => grade,
         };
         let displaces = grade.1 != Mounts::Unknown;
-        Backup { root, index, grade, displaces, is_believed: true, is_successor: &successors[index] }
+        Backup { root, index, grade, displaces, is_believed: true, is_successor: &successors[index], lag_ms: 0 }
     };
     series.iter().enumerate().map(backup).collect()
 }
@@ -391,8 +415,8 @@ fn spare(verdict: &mut Verdict, places: impl Iterator<Item = (usize, bool)>, rea
     }
 }
 
-/// Keeps each version that alone shows its key's newest to be in doubt.
-fn keep_signs_of_rivals(series: &[Root], verdict: &mut Verdict) {
+/// Keeps a version that may be newer than all that stay of its key.
+fn keep_last_rivals(series: &[Root], verdict: &mut Verdict) {
     let mut with_copies = BTreeMap::from_iter(series.iter().filter(|it| it.is_copy()).map(|it| (&it.key, Vec::new())));
     for (place, root) in series.iter().enumerate() {
         with_copies.entry(&root.key).and_modify(|places| places.push(place));
@@ -400,9 +424,8 @@ fn keep_signs_of_rivals(series: &[Root], verdict: &mut Verdict) {
     for places in with_copies.into_values() {
         let (going, staying): (Vec<_>, Vec<_>) = places.into_iter().partition(|&place| verdict[place].is_empty());
         let [going_roots, staying] = [&going, &staying].map(|places| places.iter().map(|&place| &series[place]));
-        let newest = staying.clone().max_by_key(|root| root.order());
-        if let Some(sign) = newest.and_then(|newest| last_sign_of_a_rival(newest, going_roots, staying)) {
-            spare(verdict, going.iter().map(|&it| (it, series[it].version == sign.version)), Reason::DoubtfulDate);
+        if let Some(rival) = last_rival(going_roots, staying) {
+            spare(verdict, going.iter().map(|&it| (it, series[it].version == rival.version)), Reason::UnknownOrder);
         }
     }
 }

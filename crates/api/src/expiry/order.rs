@@ -1,9 +1,15 @@
 //! The order in which the backups of a series were written, and where their dates contradict it.
 
-use std::{borrow::Borrow, collections::BTreeMap};
+use std::{
+    borrow::Borrow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::Backup;
 use crate::{Root, WriteOrder};
+
+/// A domain holds its own versions, and copies of 15 others at most.
+const MAX_GRIDS: usize = 16;
 
 /// For each backup of a sorted series, how many of those that `count` were written after it, whatever their dates say.
 pub(super) fn surely_newer(series: &[Backup], counts: impl Fn(&Backup) -> bool) -> Vec<usize> {
@@ -23,14 +29,9 @@ pub(super) fn surely_newer(series: &[Backup], counts: impl Fn(&Backup) -> bool) 
     newer
 }
 
-/// `None` stands for this one.
-fn first_grid(root: &Root) -> Option<u64> {
-    root.facts.origin.as_ref().map(|origin| origin.grid)
-}
-
 /// Epochs can be compared only within one grid.
 fn grid_and_epoch(root: &Root) -> Option<(Option<u64>, u64)> {
-    Some((first_grid(root), root.facts.order?.epoch.0))
+    Some((root.first_grid(), root.facts.order?.epoch.0))
 }
 
 impl Borrow<Root> for Backup<'_> {
@@ -88,10 +89,10 @@ pub(super) fn interleave<'a>(believed: &[Backup<'a>], others: &[Backup<'a>]) -> 
 /// overtook it. No backup passes one that began after it had ended: that shows a wrong clock, and no overlap.
 pub(super) fn as_begun(series: &[Backup]) -> Vec<usize> {
     let (mut stretch, mut last_start_ms) = (0, 0);
-    in_order_of(series.iter().map(|&Backup { root, is_believed, .. }| {
-        let start_ms = root.began_ms.min(root.time_ms);
-        if is_believed {
-            stretch += usize::from(std::mem::replace(&mut last_start_ms, start_ms) > root.time_ms);
+    in_order_of(series.iter().map(|backup| {
+        let start_ms = backup.began_ms().min(backup.time_ms());
+        if backup.is_believed {
+            stretch += usize::from(std::mem::replace(&mut last_start_ms, start_ms) > backup.time_ms());
         }
         (stretch, start_ms)
     }))
@@ -102,7 +103,7 @@ pub(super) fn as_begun(series: &[Backup]) -> Vec<usize> {
 pub(super) fn as_merged_anew(series: &[Backup]) -> Vec<usize> {
     let mut earliest = BTreeMap::new();
     let dates = Vec::from_iter(series.iter().rev().map(|&Backup { root, is_believed, .. }| {
-        let later_ms = earliest.entry((&root.key, first_grid(root))).or_insert(u64::MAX);
+        let later_ms = earliest.entry((&root.key, root.first_grid())).or_insert(u64::MAX);
         let date_ms = root.time_ms.min(*later_ms);
         *later_ms = if is_believed { date_ms } else { *later_ms };
         date_ms
@@ -111,43 +112,44 @@ pub(super) fn as_merged_anew(series: &[Backup]) -> Vec<usize> {
     if is_merged { in_order_of(dates.into_iter().rev()) } else { Vec::from_iter(0..series.len()) }
 }
 
-/// A version that may be newer than the newest of these `versions`, which are all of one key and domain. Its date says that
-/// it is, and it stands behind an older one of another grid whose date contradicts the newest's. One of those two dates is
-/// wrong, and nothing tells which.
-pub fn rival_of_newest(versions: &[Root]) -> Option<&Root> {
-    let newest = versions.iter().max_by_key(|root| root.order())?;
-    let misdated = Vec::from_iter(versions.iter().filter(|root| contradicts(root, newest)));
-    let rivals = versions.iter().filter(|other| misdated.iter().any(|it| is_a_rival(other, newest, it)));
-    rivals.max_by_key(|root| root.order())
+/// For each grid that has written to a sorted series, its places without the other grids' versions that may be older than one
+/// of that grid's, though they stand after it.
+pub(super) fn without_rivals(series: &[Backup]) -> Vec<Vec<usize>> {
+    let grids = BTreeSet::from_iter(series.iter().map(|backup| backup.root.first_grid()));
+    let as_seen_by = |grid: &Option<u64>| {
+        let mut earlier = BTreeMap::<_, Vec<&Root>>::new();
+        let is_certain = |place: &usize| {
+            let root = series[*place].root;
+            let own = earlier.entry(&root.key).or_default();
+            own.extend((root.first_grid() == *grid).then_some(root));
+            root.first_grid() == *grid || !own.iter().rev().any(|it| it.may_be_newer_than(root))
+        };
+        (0..series.len()).filter(is_certain).collect()
+    };
+    grids.iter().filter(|_| grids.len() > 1).take(MAX_GRIDS).map(as_seen_by).collect()
 }
 
-/// One of the versions that are `going` without which `newest` would no longer be seen to have a [rival](rival_of_newest)
-/// among those that are `staying`. It would then pass for certain, though nothing has been learned.
-pub fn last_sign_of_a_rival<'a, 'b>(
-    newest: &Root,
-    going: impl Iterator<Item = &'a Root>,
-    staying: impl Iterator<Item = &'b Root>,
-) -> Option<&'a Root> {
-    let mut signs = going.filter(|root| contradicts(root, newest)).peekable();
-    signs.peek()?;
-    let later = Vec::from_iter(staying.filter(|root| root.time_ms > newest.time_ms));
-    let (misdated, others): (Vec<_>, Vec<_>) = later.into_iter().partition(|root| contradicts(root, newest));
-    let shows_a_rival = |sign: &&Root| others.iter().any(|other| is_a_rival(other, newest, sign));
-    if misdated.iter().any(shows_a_rival) { None } else { signs.find(shows_a_rival) }
-}
-
-/// Whether one grid wrote `older` before `newest`, and yet dated it later.
-fn contradicts(older: &Root, newest: &Root) -> bool {
-    first_grid(older) == first_grid(newest) && older.order() < newest.order() && older.time_ms > newest.time_ms
-}
-
-fn is_a_rival(other: &Root, newest: &Root, misdated: &Root) -> bool {
-    // What was here when the newest was written here is older, whatever its date.
-    first_grid(other) != first_grid(newest)
-        && (newest.is_copy() || other.version > newest.version)
-        && other.time_ms > newest.time_ms
-        && misdated.order() > other.order()
-        && misdated.time_ms >= other.time_ms
+/// A sorted series as it would be dated if the clocks have been behind: by the guarded time, and then with each backup that
+/// is dated before an earlier one at the earliest and at the latest time that it can have.
+pub(super) fn as_redated<'a>(series: &[Backup<'a>], latest_ms: u64) -> [Vec<Backup<'a>>; 3] {
+    let redate = |backup: &Backup<'a>, time_ms: u64| Backup { lag_ms: time_ms - backup.root.time_ms, ..*backup };
+    let guarded =
+        |it: &Backup<'a>| redate(it, it.root.time_ms.max(if it.root.is_copy() { 0 } else { it.root.arrived_ms }));
+    let mut last_ms = 0;
+    let earliest = Vec::from_iter(series.iter().map(|backup @ Backup { root, .. }| {
+        let time_ms = root.time_ms.max(last_ms);
+        last_ms = if backup.is_believed && time_ms <= latest_ms { time_ms } else { last_ms };
+        redate(backup, time_ms)
+    }));
+    let (mut latest, mut next_ms) = (earliest.clone(), 0);
+    for backup in latest.iter_mut().rev() {
+        match backup.lag_ms {
+            0 if backup.is_believed => next_ms = backup.time_ms(),
+            0 => {}
+            _ => *backup = redate(backup, backup.time_ms().max(next_ms)),
+        }
+    }
+    [series.iter().map(guarded).collect(), earliest, latest]
 }
 
 fn in_order_of<R: Ord>(ranks: impl Iterator<Item = R>) -> Vec<usize> {

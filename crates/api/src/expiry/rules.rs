@@ -64,7 +64,7 @@ impl Policy {
     /// The rules alone, for a series whose oldest backup is first.
     pub(super) fn apply(&self, series: &[Backup], zone: &TimeZone) -> Verdict {
         let instant =
-            |backup: &Backup| Timestamp::from_second((backup.root.began_ms / 1000) as i64).unwrap_or(Timestamp::MAX);
+            |backup: &Backup| Timestamp::from_second((backup.began_ms() / 1000) as i64).unwrap_or(Timestamp::MAX);
         let times = Vec::from_iter(series.iter().map(|backup| zone.to_datetime(instant(backup))));
         // `Date::MIN` is a Monday.
         let day = |place: usize| times[place].date().duration_since(Date::MIN).as_hours() / 24;
@@ -112,9 +112,9 @@ impl Policy {
         let Some(within) = self.within else { return verdict };
         for &grade in &grades {
             let newest = rivals(grade).map(|(_, backup)| backup).find(|backup| backup.displaces);
-            let newest_ms = newest.inspect(|newest| newest.is_successor.set(true)).map_or(0, |it| it.root.began_ms);
+            let newest_ms = newest.inspect(|newest| newest.is_successor.set(true)).map_or(0, |it| it.began_ms());
             for (place, backup) in rivals(grade).filter(|(_, backup)| backup.grade == grade) {
-                let is_within = Duration::from_millis(newest_ms.saturating_sub(backup.root.began_ms)) <= within;
+                let is_within = Duration::from_millis(newest_ms.saturating_sub(backup.began_ms())) <= within;
                 verdict[place].extend(is_within.then_some(Reason::Rule("within")));
             }
         }

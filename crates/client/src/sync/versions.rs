@@ -46,7 +46,9 @@ impl Run<'_> {
                     }
                     outcome => outcome.inspect(|copy| copies.push(copy.clone())).map(|copy| Some(Synced::Copied(copy))),
                 };
-                copies.last().into_iter().for_each(|copy| order.note_at_target(copy));
+                if let Ok(Some(Synced::Copied(copy))) = &outcome {
+                    order.note_at_target(copy.clone());
+                }
                 tree.advance(u64::MAX);
                 if matches!(outcome, Ok(Some(_))) && tree.root.locked_until_ms > self.last_lock_ms() {
                     (self.report)(Synced::LockedTooLong(tree.root.clone()));

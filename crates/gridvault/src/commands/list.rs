@@ -54,8 +54,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (own, writers) = (scope.config.grant(), OnceCell::new());
     while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
-        if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
+        let is_deleted = is_marker && !args.versions && !root.is_contested();
+        if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_deleted {
             continue;
+        }
+        if let Err(doubt) = scope.client.confirm_as_newest(&root, args.last_known.last_known).await {
+            super::console::note(format_args!("warning: {}", super::console::escaped(&doubt.to_string())));
         }
         let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
         let held_until = (root.held_until_ms > 0).then(|| rfc3339(root.held_until_ms.saturating_add(999)));
@@ -76,7 +80,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
                 "distrusted": root.facts.doubt.map(|why| why.to_string()), "held_until": held_until,
-                "unproved": root.facts.is_unproved, "series": root.series,
+                "unproved": root.facts.is_unproved, "series": root.series, "contested": root.is_contested(),
             })
             .to_string()
         } else {
@@ -96,7 +100,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 until_ms => guard("hold", held_until, until_ms).await,
             };
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{}{lock}{hold}",
+                "{}  {:>10}  {:>6}  {}{}{}{}{}{}{}{}{lock}{hold}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
@@ -110,6 +114,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 if root.facts.is_unproved { "  (unproved)".into() } else { String::new() },
                 if root.facts.seal.is_some() { "  (sealed)" } else { "" },
                 if root.is_copy() { "  (copy)" } else { "" },
+                if root.is_contested() { "  (may not be the newest)" } else { "" },
                 domains.suffix(root.domain).await?,
             )
         };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
-use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version, rfc3339};
+use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version, precedence::newest_at, rfc3339};
 use gridvault_block::Domain;
 use gridvault_client::{Client, Sealing};
 use gridvault_grpc::{ClientConfig, Traffic};
@@ -49,15 +49,12 @@ impl VersionArg {
     ) -> gridvault_client::Result<Option<Version>> {
         let Some(at_ms) = self.at else { return Ok(self.version) };
         let versions = scope.client.versions(key, last_known).await?;
-        if let Some(root) = versions.iter().filter(|root| root.time_ms <= at_ms).max_by_key(|root| root.order()) {
-            // A date that has yet to come says nothing of when its version was stored.
-            let since = root.time_ms + 1..=jiff::Timestamp::now().as_millisecond() as u64;
-            if let Some(older) = versions.iter().find(|it| it.order() < root.order() && since.contains(&it.time_ms)) {
-                let [older, newer] =
-                    [older, root].map(|it| format!("version {}, of {}", it.version, rfc3339(it.time_ms)));
-                let why = format!("{older}, came before {newer}, so a clock was wrong; choose with --version");
-                return Err(gridvault_client::Error::Refused(Error::Invalid(why)));
-            }
+        // A key whose leader is out of reach may have too few peers to tell the time.
+        let now_ms = match last_known {
+            true => [jiff::Timestamp::now().as_millisecond() as u64; 2],
+            false => scope.client.grid_time(key).await.map(|time| [time.signed.time_ms, time.earliest_ms])?,
+        };
+        if let Some(root) = newest_at(&versions, at_ms, now_ms).map_err(gridvault_client::Error::Refused)? {
             note(format_args!("That is {}, of {}.", named(root), rfc3339(root.time_ms)));
             return Ok(Some(root.version));
         }
@@ -83,13 +80,11 @@ impl LastKnownArg {
     pub async fn look_up(&self, scope: &Scope, key: &Key, version: &VersionArg) -> anyhow::Result<Root> {
         let version = version.resolve(scope, key, self.last_known).await.map_err(|error| self.advise(error))?;
         if !self.last_known {
-            let root = scope.look_up_even_a_marker(key, version).await.map_err(|error| self.advise(error))?;
-            if version.is_none() {
-                scope.client.confirm_as_newest(&root).await.map_err(|error| self.advise(error))?;
-            }
-            return Ok(refuse_marker(root)?);
+            return scope.look_up(key, version).await.map_err(|error| self.advise(error));
         }
-        let root = refuse_marker(scope.client.look_up_last_known(key, version).await?)?;
+        let root = scope.client.look_up_last_known(key, version).await?;
+        scope.client.confirm_as_newest(&root, true).await?;
+        let root = refuse_marker(root)?;
         note(format_args!("Going by the last known log: {}, of {}.", named(&root), rfc3339(root.time_ms)));
         Ok(root)
     }
@@ -242,9 +237,12 @@ impl Scope {
         }
     }
 
-    /// Looks up `version` of the key, or else its newest. An S3 delete marker is no backup, and so is not found.
+    /// Looks up `version` of the key, or else its newest. An S3 delete marker is no backup, and so is not found. A newest
+    /// version that is contested is an error.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> gridvault_client::Result<Root> {
-        refuse_marker(self.look_up_even_a_marker(key, version).await?)
+        let root = self.look_up_even_a_marker(key, version).await?;
+        self.client.confirm_as_newest(&root, false).await?;
+        refuse_marker(root)
     }
 
     /// A key that exists in several domains is an error even with a version: each domain sees only its own versions, so

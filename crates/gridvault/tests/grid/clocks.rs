@@ -72,3 +72,21 @@ fn a_policy_is_applied_though_the_nodes_machines_lack_its_zone() {
     }
     assert_eq!(grid.versions("db"), [2]);
 }
+
+#[test]
+fn a_version_that_was_dated_wrongly_neither_expires_early_nor_is_passed_over() {
+    let grid = grid_with_a_time_server("now");
+    let nights = "for night in 1 2 3; do
+            for pair in 'behind 60 days ago' 'ahead 10 days'; do
+                [ $night != 2 ] || ./clock \"${pair#* }\"
+                gridvault put ${pair%% *} -- echo $night; ./clock now
+            done
+            sleep 1; date -u +%FT%TZ >after-$night; sleep 2
+        done";
+    grid.shell(&format!("set -e; {nights}")).succeeds();
+    grid.run("expire behind --keep-within 30d").succeeds();
+    assert_eq!(grid.versions("behind"), [1, 2, 3]);
+    let said = grid.shell("gridvault get ahead --at $(cat after-2)").exits(1).stderr;
+    assert!(said.contains("version 2") && said.contains("a clock was wrong"), "{said}");
+    assert_eq!(grid.shell("gridvault get ahead --at $(cat after-3)").succeeds().stdout, b"3\n");
+}

@@ -17,6 +17,8 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+#[cfg(test)]
+mod two_sites;
 mod versions;
 
 use std::{
@@ -191,6 +193,11 @@ impl Roots {
         version.map_or_else(|| history.newest(by), |version| history.version(by, version))
     }
 
+    /// A key's newest version, as a reader is told it.
+    pub fn as_newest(&self, root: &Root) -> Root {
+        if self.versions_of(&root.key).has_a_rival(root) { root.as_contested() } else { root.clone() }
+    }
+
     /// Refuses a key that the caller sees in several domains: to pick one of them would be a guess.
     pub fn check_unambiguous(&self, by: &Grant, key: &Key) -> Result<()> {
         match self.keys.get(key).map_or(0, |history| history.newest_of_each_domain(by).len()) {
@@ -265,7 +272,11 @@ impl Roots {
                 roots.filter(move |root| Some(request.place_of(root).1) > listed)
             })
             .filter(|root| request.days.is_empty() || request.days.contains(&Day::of(root.began_ms)));
-        Listing::page_of(roots, request.page_size(), max_bytes)
+        let mut page = Listing::page_of(roots, request.page_size(), max_bytes);
+        if !request.all_versions {
+            page.roots.iter_mut().for_each(|root| *root = self.as_newest(root));
+        }
+        page
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Root> {

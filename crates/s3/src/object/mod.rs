@@ -106,7 +106,7 @@ impl Object {
             futures::join!(Self::look_up(caller, &key, version_id), bucket::versioning(caller, bucket));
         let (found, versioning) = (found?, versioning?);
         if let (Some(newest), None) = (&found, version_id) {
-            caller.client.confirm_as_newest(&newest.root).await.s3()?;
+            caller.client.confirm_as_newest(&newest.root, false).await.s3()?;
         }
         match found {
             Some(marker) if marker.description.is_delete_marker => Err(marker.refusal_of_a_marker(version_id)),

@@ -126,12 +126,23 @@ fn a_copy_that_a_wrong_date_has_put_behind_older_versions_stays() {
         ..wednesday
     };
     let last = judge(Policy { last: 1, ..Policy::default() }, 9000);
-    // Only Monday's date shows that the copy may be the newest.
     assert_eq!(survivors(&last, [&monday, &tuesday, &copy].map(Root::clone)), [3, 1, 2]);
     assert_eq!(survivors(&last, [&monday, &tuesday, &copy, &thursday].map(Root::clone)), [4]);
     assert_eq!(survivors(&last, [&tuesday, &copy].map(Root::clone)), [3, 2]);
-    assert_eq!(survivors(&last, [&monday, &copy].map(Root::clone)), [1]);
+    // The copy's own mark keeps the doubt, whatever the dates say.
+    let guess =
+        Root { behind: Some(crate::Behind { version: Version(1), rank: crate::Behind::GUESSED }), ..copy.clone() };
+    assert_eq!(survivors(&last, [monday, guess]), [3, 1]);
     assert_eq!(survivors(&last, [tuesday, copy, thursday]), [4]);
+}
+
+#[test]
+fn a_version_that_was_dated_behind_is_kept_for_as_long_as_its_true_date_may_ask() {
+    let misdated = |arrived| Root { version: Version(701), arrived_ms: root(arrived).time_ms, ..root(2) };
+    let judge = judge(within(24), 9000);
+    assert_eq!(survivors(&judge, [root(600), misdated(2), root(702)]), [701, 702], "it follows a later date");
+    assert_eq!(survivors(&judge, [root(1), misdated(701), root(702)]), [701, 702], "its arrival is guarded");
+    assert_eq!(survivors(&judge, [root(600), misdated(701), root(702), root(800)]), [800]);
 }
 
 #[test]

@@ -1,59 +1,71 @@
-//! Two grids have written a key, and only a wrong date says which version is the newest.
+//! Two grids have written a key, and only a date says which version is the newest.
 
-use super::{Shell, faketime};
+use super::Shell;
 use crate::{clocks::with_clock, harness::Grid, second_site::two_grids};
 
-/// Monday's backup is dated an hour ahead. Only the second grid has Wednesday's.
-fn monday_to_wednesday() -> (Grid, Grid) {
+/// The first grid has Tuesday's backup. The second has Wednesday's, which it has dated two hours behind.
+fn tuesday_and_wednesday() -> (Grid, Grid) {
     let (first, second) = two_grids();
-    let restart = |grid: &Grid, clock: &str| {
-        grid.local("down").succeeds();
-        grid.shell(&with_clock(clock, "local up --dir grid")).succeeds();
-    };
-    restart(&first, "+1h");
-    first.run("put dumps/db -- echo monday").succeeds();
-    restart(&first, "+0");
+    second.local("down").succeeds();
+    second.shell(&with_clock("-2h", "local up --dir grid")).succeeds();
     first.run("put dumps/db -- echo tuesday").succeeds();
     second.run("put dumps/db -- echo wednesday").succeeds();
-    restart(&first, "+2h");
+    first.run("--config second.toml sync --to first.toml").succeeds();
+    first.run("--config first.toml sync --to second.toml").succeeds();
     (first, second)
 }
 
 #[test]
-fn no_deletion_of_the_misdated_version_makes_the_newest_pass_for_certain() {
-    let (first, second) = monday_to_wednesday();
-    let mirror = "--config first.toml sync --to second.toml --deletions";
-    first.run(mirror).succeeds();
-    first.run("rm dumps/db --version 1").succeeds();
-    assert!(first.run(mirror).exits(1).stderr.contains("may be newer"));
-    second.run("expire dumps/db --keep-last 1 --now").succeeds();
-    second.run("rm dumps/db --version 2").exits(1);
-    assert!(second.run("get dumps/db").exits(1).stderr.contains("a clock was wrong"));
+fn no_command_names_a_newest_version_and_none_expires_until_the_next_backup() {
+    let (first, second) = tuesday_and_wednesday();
+    for grid in [&first, &second] {
+        grid.run("expire dumps/db --keep-last 1 --now --trust-dates").succeeds();
+        assert_eq!(grid.versions("dumps/db"), [1, 2]);
+        for line in ["get dumps/db", "get dumps/db --last-known", "get dumps/db --at now", "verify dumps/db"] {
+            assert!(grid.run(line).exits(1).stderr.contains("nothing proves which came later"), "{line}");
+        }
+        let listed = grid.run("ls").succeeds();
+        assert!(listed.text().contains("may not be the newest") && listed.stderr.contains("version 1, of"));
+        assert_eq!(grid.run("ls --json").json_lines()[0]["contested"], true);
+    }
 
-    second.run("rm dumps/db --version 3").succeeds();
-    second.run("rm dumps/db --version 2").succeeds();
-    assert_eq!(second.run("get dumps/db").succeeds().stdout, b"wednesday\n");
+    first.run("put dumps/db --replace -- echo thursday").succeeds();
+    first.run("--config first.toml sync --to second.toml").succeeds();
+    second.run("expire dumps/db --keep-last 1 --now").succeeds();
+    for grid in [&first, &second] {
+        assert_eq!(grid.run("get dumps/db").succeeds().stdout, b"thursday\n");
+    }
+}
+
+#[test]
+fn the_doubt_ends_with_the_removal_of_either_version() {
+    let (first, second) = tuesday_and_wednesday();
+    for (grid, left) in [(&first, "wednesday\n"), (&second, "tuesday\n")] {
+        grid.run("rm dumps/db --version 1").succeeds();
+        assert_eq!(grid.run("get dumps/db").succeeds().stdout, left.as_bytes());
+    }
 }
 
 #[test]
 fn s3_and_a_mount_give_either_version_only_by_its_number() {
-    let (first, _second) = monday_to_wednesday();
-    first.run("--config second.toml sync --to first.toml").succeeds();
+    let (first, _second) = tuesday_and_wednesday();
 
     let through_s3 = r#"python3 - <<'E'
 import boto3, botocore, os
 s3 = boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"])
-assert s3.get_object(Bucket="dumps", Key="db", VersionId="3")["Body"].read() == b"wednesday\n"
+assert s3.get_object(Bucket="dumps", Key="db", VersionId="2")["Body"].read() == b"wednesday\n"
+assert [it["ETag"] for it in s3.list_objects_v2(Bucket="dumps")["Contents"]] == ['"contested"']
+assert [it["IsLatest"] for it in s3.list_object_versions(Bucket="dumps")["Versions"]] == [False, False]
 try:
     raise SystemExit(s3.get_object(Bucket="dumps", Key="db")["Body"].read())
 except botocore.exceptions.ClientError as error:
-    assert "a clock was wrong" in str(error), error
+    assert "nothing proves which came later" in str(error), error
 E"#;
-    Shell::new(&first).run(&format!("LD_PRELOAD={} FAKETIME=+2h {through_s3}", faketime()));
+    Shell::new(&first).run(through_s3);
 
     let through_a_mount = "mkdir shown; gridvault mount shown & trap 'umount -l shown' EXIT
         until mountpoint -q shown; do kill -0 $! || exit; sleep 0.1; done
-        cat shown/dumps/db/latest || cat shown/dumps/db/3";
+        ! cat shown/dumps/db/latest && cat shown/dumps/db/2";
     let Some(outcome) = first.shell_with_mounts(through_a_mount) else { return };
     assert_eq!(outcome.succeeds().stdout, b"wednesday\n");
 }

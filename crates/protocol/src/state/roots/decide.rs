@@ -5,8 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{
     Act, Action, Amendment, AuditEvent, AuditEventId, Deletion, Displacement, Error, Facts, Grant, Kind, Result,
-    Retention, Role, Root, RootRequest, Serial, Series, Until, Version,
-    expiry::{PROBATION, last_sign_of_a_rival},
+    Retention, Role, Root, RootRequest, Serial, Series, Until, Version, expiry::PROBATION, precedence::last_rival,
 };
 use gridvault_block::{Epoch, Salt};
 
@@ -231,7 +230,7 @@ impl Draft<'_> {
         }
         if let Some(origin) = &retention.facts.origin {
             let others = || self.roots.versions_of(&key).values().filter(|it| it.domain == domain);
-            root = copies::as_copy(root, origin, retention.neighbours, others);
+            root = copies::as_copy(root, (origin, retention.neighbours), self.stamp.grid, others);
         }
         self.drop_predecessor_of(&root);
         self.put(&root);
@@ -377,7 +376,7 @@ impl Draft<'_> {
             self.add(Effect::DropUnfinished(first.version));
             return Ok(());
         }
-        if request.retention().is_none() {
+        if request.displacement().is_some_and(|it| !it.is_copied) {
             self.check_rivals(&doomed)?;
         }
         let runs = self.runs_of(&doomed);
@@ -391,18 +390,17 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// R23: no deletion makes a newest version that is in doubt pass for certain, unless it takes that or its rivals.
+    /// R23: no judge, however old its program, deletes what may be the newest version and leaves its rival.
     fn check_rivals(&self, doomed: &[&Root]) -> Result<()> {
-        let live = self.roots.versions_of(&self.request.key);
         let stays = |root: &&Root| {
             root.domain == doomed[0].domain && doomed.binary_search_by_key(&root.version, |it| it.version).is_err()
         };
-        let Some(newest) = live.older_than(Version(u64::MAX)).find(stays) else { return Ok(()) };
-        match last_sign_of_a_rival(newest, doomed.iter().copied(), live.values().filter(stays)) {
-            Some(sign) => Err(Error::Invalid(format!(
-                "only the date of version {} shows that another grid's version may be newer than version {}; first \
-                 back the key up again, or remove the one of those two that is not wanted",
-                sign.version, newest.version
+        let staying = Vec::from_iter(self.roots.versions_of(&self.request.key).values().filter(stays));
+        match last_rival(doomed.iter().copied(), staying.into_iter()) {
+            Some(rival) => Err(Error::Invalid(format!(
+                "two grids have written this key, and version {} may be newer than all that would stay; first back the \
+                 key up again, or remove the version that is not wanted",
+                rival.version
             ))),
             None => Ok(()),
         }

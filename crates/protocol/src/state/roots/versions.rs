@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use gridvault_api::{Behind, Root, Version};
+use gridvault_api::{Behind, Root, Version, precedence::rival_of};
 use gridvault_block::Domain;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -109,6 +109,12 @@ impl Versions {
         if others.is_empty() && locks.is_none() && *late == 0 {
             self.rest = None;
         }
+    }
+
+    /// Whether another of its domain may be newer than this version.
+    pub fn has_a_rival(&self, root: &Root) -> bool {
+        let others = self.values().take_while(|_| self.rest().late > 0 || root.is_copy());
+        rival_of(root, Vec::from_iter(others.filter(|other| other.domain == root.domain)).into_iter()).is_some()
     }
 
     /// The copies that are older than their numbers say.
