@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt};
-use gridvault_api::{AdminCommand, AdminReply, Key, Retention, Root, Serial, Series, SiteCommand, Sites, TwinKey};
+use futures::{StreamExt, TryStreamExt, future::try_join};
+use gridvault_api::{
+    AdminCommand, AdminReply, Issued, Key, Retention, Root, Serial, Series, SiteCommand, Sites, TwinKey,
+};
 use gridvault_block::{Domain, Salt};
 
-use crate::{Client, Result, error::invalid};
+use crate::{Client, Result, error::invalid, roots::ask_for, session::Session};
 
 /// How many keys are searched for what a client has stored at its other site.
 const KEYS_SEARCHED: usize = 10_000;
@@ -42,12 +44,36 @@ impl Client {
         Ok(!are_sealed.is_empty() && !are_sealed.contains(&true))
     }
 
+    /// Returns once the supernode of `key` takes writes. Its leader answers no deduplication query before that.
+    pub async fn until_writable(&self, key: &Key) -> Result<()> {
+        ask_for(&Session::new(self), key.address()).await.map(drop)
+    }
+
     /// What the grid knows of other sites.
     pub async fn sites(&self) -> Result<Sites> {
         match self.execute(AdminCommand::Sites(SiteCommand::Read)).await? {
             AdminReply::Sites(sites) => Ok(sites),
             _ => Err(invalid("the grid did not tell of other sites")),
         }
+    }
+
+    /// See [`AdminCommand::ListTokens`].
+    pub async fn tokens(&self) -> Result<Vec<Issued>> {
+        match self.execute(AdminCommand::ListTokens).await? {
+            AdminReply::Tokens(tokens) => Ok(tokens),
+            _ => Err(invalid("the grid did not answer with its tokens")),
+        }
+    }
+
+    /// Whether a domain of this grid, which has the salts `held`, may take the copies of one that has the salts `offered`.
+    /// A twin reads all of its domain, so a standby takes only those of the same tenant, with which it shares a salt.
+    pub async fn may_take_copies(&self, domain: Domain, held: &[Salt], offered: &[Salt]) -> Result<bool> {
+        if held.len() == 1 || offered.iter().any(|salt| held.contains(salt)) {
+            return Ok(true);
+        }
+        let (tokens, sites) = try_join(self.tokens(), self.sites()).await?;
+        let is_a_twin = |token: &Issued| sites.twins.get(&token.grant.serial).is_some_and(|twin| twin.is_home);
+        Ok(!tokens.iter().any(|token| token.grant.domain == domain && !token.revoked && is_a_twin(token)))
     }
 
     /// See [`SiteCommand::ListFingerprints`].

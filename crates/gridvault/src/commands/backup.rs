@@ -4,7 +4,8 @@ use std::{path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::{Doubt, Key, SignedTime};
-use gridvault_directory::{BackedUp, BackupOptions, Problem, Severity};
+use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem, Severity};
+use tokio::sync::OnceCell;
 
 use super::{
     console::{self, count, named, note, size},
@@ -58,14 +59,21 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    standby::back_up(grid, &args.domain, args.version.job(&args.key), async |scope, _| store(grid, scope, &args).await)
-        .await
+    // A list may be a pipe, which would be empty for a second attempt.
+    let exclusions = OnceCell::new();
+    let store = async |scope, _: &_| store(grid, scope, &args, &exclusions).await;
+    standby::back_up(grid, &args.domain, args.version.job(&args.key), store).await
 }
 
-async fn store(grid: &GridArgs, Scope { config, client, traffic, .. }: Scope, args: &Args) -> anyhow::Result<()> {
+async fn store(
+    grid: &GridArgs,
+    Scope { config, client, traffic, .. }: Scope,
+    args: &Args,
+    exclusions: &OnceCell<Exclusions>,
+) -> anyhow::Result<()> {
     let put = args.version.options(&client, &config, &args.key).await?;
     let (progress, began, done, replaces) = (put.progress.clone(), put.began.clone(), done(&put), put.replace);
-    let exclusions = args.exclusions.read(&args.dir, client.options().timeout).await?;
+    let exclusions = exclusions.get_or_try_init(|| args.exclusions.read(&args.dir, client.options().timeout)).await?;
     let options = BackupOptions {
         put,
         exclusions: exclusions.clone(),

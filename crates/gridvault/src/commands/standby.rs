@@ -54,8 +54,9 @@ pub async fn back_up(
     let client = impatient(&scope.client, SILENCE);
     (scope.client, scope.unconfined) = (client.clone(), client.clone());
     let at_home = async {
-        // No input is touched before the site has answered, so even a pipe can go to the standby.
+        // No input is touched before the site takes writes, so even a pipe or a command can go to the standby.
         client.grid_info().await?;
+        client.until_writable(&job.key).await?;
         store(domain.enter(grid, scope).await?, &rerun).await
     };
     // Silence is no failure of the job yet, so it is not reported as one.
