@@ -84,7 +84,8 @@ pub struct InStep {
     pub returns: bool,
 }
 
-/// The reply to [`SiteCommand::Read`]. Only an administrator is told of other tokens and domains.
+/// The reply to [`SiteCommand::Read`]. Only an administrator is told of other domains. A `read` or `copy` token, which may
+/// be a sync's, is told of the twins that may have written what it reads, and any other only of itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sites {
     pub twins: BTreeMap<Serial, Twin>,
@@ -97,6 +98,11 @@ pub struct Sites {
 }
 
 impl Sites {
+    /// Whether the token may not write any more.
+    pub fn has_stopped(&self, token: Serial) -> bool {
+        self.revoked.contains(&token) || self.suspended.contains(&token)
+    }
+
     /// For each domain and other grid, the time before which all that the grid had for that domain has been synced.
     pub fn synced_ms(&self, with_jobs: bool) -> BTreeMap<(Domain, u64), u64> {
         let mut times = BTreeMap::new();

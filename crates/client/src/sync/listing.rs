@@ -18,7 +18,7 @@ pub(super) struct Listed {
     /// Whether every supernode of the source has answered.
     pub is_complete: bool,
     pub target: Vec<Root>,
-    /// Copies that the target has deleted.
+    /// The versions that the target has deleted, and is not to get again.
     pub deleted: BTreeSet<VersionId>,
     /// Whether the source, and the target, have versions on days that were not listed.
     have_more: [bool; 2],
@@ -59,8 +59,9 @@ impl Run<'_> {
                 None => Ok((at_source(true).await?, false)),
             }
         };
-        let ((source, is_complete), target) =
+        let ((mut source, is_complete), target) =
             try_join(at_source, versions(self.target, self.to.domain, request.clone())).await?;
+        self.writers.doubt(&mut source);
         let deleted = self.deleted_at_target(&source, &target).await?;
         Ok(Listed { source, is_complete, target, deleted, have_more: [false; 2] })
     }
@@ -113,6 +114,7 @@ impl Run<'_> {
         };
         let at_source = widen(&self.source.client, self.from.domain, &mut listed.source, listed.have_more[0]);
         try_join(at_source, widen(self.target, self.to.domain, &mut listed.target, listed.have_more[1])).await?;
+        self.writers.doubt(&mut listed.source);
         listed.deleted = self.deleted_at_target(&listed.source, &listed.target).await?;
         Ok(())
     }
@@ -121,19 +123,21 @@ impl Run<'_> {
         ListRequest { prefix: self.options.prefix.clone(), all_versions: true, ..ListRequest::default() }
     }
 
-    /// The versions that the target lacks because it has deleted their copies. If it only followed the grid of the original
-    /// in that, that grid alone may bring them back.
+    /// The versions that the target lacks because it has deleted them. If it only followed the grid of the original in that,
+    /// that grid alone may bring them back.
     async fn deleted_at_target(&self, source: &[Root], target: &[Root]) -> Result<BTreeSet<VersionId>> {
         let present = ids(target);
-        let is_lacking = |root: &&Root| !self.options.again && !root.key.is_reserved() && !present.contains(&root.id);
-        let lacking = Vec::from_iter(source.iter().filter(is_lacking));
-        let is_of_a_third =
-            |root: &&Root| root.is_copy() && !comes_from(root, &self.from) && !comes_from(root, &self.to);
-        let of_a_third = Vec::from_iter(lacking.iter().copied().filter(is_of_a_third));
+        let lacking = || source.iter().filter(|root| !self.options.again && !present.contains(&root.id));
+        let stays_buried = |root: &&Root| match comes_from(root, &self.to) {
+            true => self.options.returns && !self.options.returns_deleted,
+            false => root.is_copy() && !comes_from(root, &self.from) && !root.key.is_reserved(),
+        };
+        let copies = Vec::from_iter(lacking().filter(|root| !root.key.is_reserved()));
+        let originals = Vec::from_iter(lacking().filter(stays_buried));
         let on = |shelf, roots| tombstones(self.target, self.to.domain, shelf, &self.options.prefix, roots);
-        let (own, followed) =
-            try_join(on(Shelf::DeletedCopies, &lacking), on(Shelf::DeletedOriginals, &of_a_third)).await?;
-        Ok(&ids(&own) | &ids(&followed))
+        let (copies, originals) =
+            try_join(on(Shelf::DeletedCopies, &copies), on(Shelf::DeletedOriginals, &originals)).await?;
+        Ok(&ids(&copies) | &ids(&originals))
     }
 }
 

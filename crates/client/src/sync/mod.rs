@@ -4,7 +4,8 @@
 //! `trees` has copied the blocks that the target lacks, and meanwhile `unfinished` keeps those from garbage collection.
 //! `source` reads from a grid that may have lost a supernode, and `mend` finds the versions that the target has lost
 //! blocks of. `series` leaves out what the target's policies would delete, `order` places each copy, and `deletions`
-//! comes last. No state outlives a run, other than in the two grids.
+//! comes last. `writers` and `probation` say when a copy may displace others. No state outlives a run, other than in the
+//! two grids.
 
 mod deletions;
 mod domains;
@@ -19,6 +20,7 @@ mod trees;
 mod unfinished;
 mod versions;
 mod window;
+mod writers;
 
 use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
@@ -29,6 +31,7 @@ use futures::{
 };
 use gridvault_api::{self as api, DomainSettings, GridInfo, Key, Root};
 
+pub use self::writers::Writers;
 use self::{listing::Listed, plan::Plan, source::Source, window::Window};
 use crate::{
     Client, Error, Result,
@@ -53,6 +56,9 @@ pub struct SyncOptions {
     pub again: bool,
     /// Whether a version goes back to the grid to which it was first written, if that lacks it.
     pub returns: bool,
+    /// Whether it then goes back even if that grid has deleted it. Turn it off for a routine sync back, which would otherwise
+    /// undo every replacement and expiry (journal 5401).
+    pub returns_deleted: bool,
     /// Whether a bucket's record would delete the bucket that the target's newest record describes. It is then not copied.
     pub is_deletion: fn(&Root, Option<&Root>) -> bool,
     /// Given an original, and its copy that has a hold of its own, the annotation that the copy is to have, and until
@@ -70,6 +76,8 @@ pub struct SyncOptions {
     pub limits_locks_from_ms: Option<u64>,
     /// One that is shared with the syncs of other domains.
     pub window: Option<SyncWindow>,
+    /// Likewise. Without it, the sync asks for itself.
+    pub writers: Option<Arc<Writers>>,
     pub progress: Arc<SyncProgress>,
 }
 
@@ -91,6 +99,7 @@ impl Default for SyncOptions {
             deletions: false,
             again: false,
             returns: true,
+            returns_deleted: true,
             is_deletion: |_, _| false,
             merged_annotation: |_, copy, _| (copy.annotation.clone(), copy.held_until_ms),
             target_prefix: String::new(),
@@ -98,6 +107,7 @@ impl Default for SyncOptions {
             mends: true,
             limits_locks_from_ms: None,
             window: None,
+            writers: None,
             progress,
         }
     }
@@ -142,7 +152,7 @@ pub enum Synced {
     Locked(Root),
     /// This copy stays, since the source lacks its original and has no record of deleting it.
     Lacking(Root),
-    /// This copy's original has been deleted. It stays, since the target has deleted those that would take its place.
+    /// This copy's original has been deleted. It stays, since the target has deleted those that may take its place.
     Last(Root),
     /// This copy's original has been deleted. It stays, since the target has refused a version, perhaps for lack of room.
     Waiting(Root),
@@ -157,6 +167,8 @@ pub enum Synced {
     LockedLonger(Root, u64),
     /// This original is locked for longer than [`SyncOptions::limits_locks_from_ms`] lets its copy be.
     LockedTooLong(Root),
+    /// The target has deleted this version, which was first written there. See [`SyncOptions::returns_deleted`].
+    NotReturned(Root),
     /// Nothing could be done for this version. The others are not affected.
     Failed(Root, Error),
     /// Some supernode of the source is down, so its keys are unknown.
@@ -170,8 +182,7 @@ struct Run<'a> {
     /// What the source and the target said of themselves at the start.
     from: GridInfo,
     to: GridInfo,
-    /// The source's time before anything was listed, by which its probations end. 0 if it could not tell.
-    heard_ms: u64,
+    writers: Arc<Writers>,
     options: &'a SyncOptions,
     report: &'a dyn Fn(Synced),
     receipts: Arc<ReceiptTable>,
@@ -203,13 +214,17 @@ impl Client {
         }
         let SyncWindow(window) =
             options.window.clone().unwrap_or_else(|| SyncWindow::new(target, options.bytes_per_second));
+        let writers = match options.writers.clone() {
+            Some(writers) => writers,
+            None => self.writers(target, &options.prefix).await?.into(),
+        };
         let (source, receipts) = (Source::new(self), Arc::default());
         let run = Run {
             source,
             target,
             from,
             to,
-            heard_ms: probation::time_of(self, &options.prefix).await,
+            writers,
             options,
             report,
             receipts,
@@ -232,7 +247,9 @@ impl Client {
 impl Run<'_> {
     async fn all(&self) -> Result<()> {
         let mut listed = self.list_whole(BTreeSet::new()).await?;
-        let Plan { outdated, orphans, deleted_buckets, doubtful_locks, lacks_a_salt, missing: _ } = self.plan(&listed);
+        let Plan { outdated, orphans, deleted_buckets, doubtful_locks, not_returned, lacks_a_salt, .. } =
+            self.plan(&listed);
+        not_returned.into_iter().for_each(|root| (self.report)(Synced::NotReturned(root.clone())));
         self.vouch_for_copies(&listed).await?;
         self.update_all(outdated).await?;
         self.disown_orphans(listed.is_complete).await?;

@@ -18,6 +18,10 @@ pub(super) struct Plan<'a> {
     pub orphans: Vec<&'a Root>,
     /// The target's newest record of each bucket that the source has deleted, if deletions are to follow.
     pub deleted_buckets: Vec<&'a Root>,
+    /// The source's versions that are not copied, since the target has deleted them, or does not take its own back.
+    pub withheld: Vec<&'a Root>,
+    /// Those of them that would go back to the target, had it not deleted them.
+    pub not_returned: Vec<&'a Root>,
     /// Some version is left out because the target's domain does not have its salt.
     pub lacks_a_salt: bool,
 }
@@ -27,11 +31,7 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
     for record in listed.target.iter().filter(|root| root.key.is_reserved()) {
         records.entry(&record.key).or_default().push(record);
     }
-    let is_unwanted = |root: &Root| {
-        listed.deleted.contains(&root.id)
-            || !options.returns && comes_from(root, to)
-            || is_held_back(root, records.get(&root.key).map_or(&[], Vec::as_slice), options)
-    };
+    let is_withheld = |root: &Root| listed.deleted.contains(&root.id) || !options.returns && comes_from(root, to);
 
     let mut unmatched = BTreeMap::from_iter(listed.target.iter().map(|root| ((&root.key, root.id), root)));
     let mut plan = Plan::default();
@@ -51,11 +51,13 @@ pub(super) fn make<'a>(listed: &'a Listed, from: &GridInfo, to: &GridInfo, optio
                     .then_some((original, there)),
                 );
             }
-            None if is_unwanted(original) => {}
+            None if is_held_back(original, records.get(&original.key).map_or(&[], Vec::as_slice), options) => {}
+            None if is_withheld(original) => plan.withheld.push(original),
             None if !to.has_salt(original.salt) => plan.lacks_a_salt = true,
             None => plan.missing.push(original),
         }
     }
+    plan.not_returned.extend(plan.withheld.iter().filter(|root| options.returns && comes_from(root, to)));
     plan.missing.retain(|root| !root.is_marker_of_a_rule());
     plan.missing.sort_by_key(|root| (!root.key.is_reserved(), &root.key, root.order()));
     if options.deletions && listed.is_complete {

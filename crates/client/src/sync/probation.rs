@@ -3,30 +3,17 @@
 //! The copy of a version that is on probation [awaits its source](api::Facts::awaits_source), and displaces nothing. A later
 //! run disowns it, if the version's token has been revoked in time, or else vouches for it. A tombstone can tell either too.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, TryStreamExt};
 use gridvault_api::{self as api, Amendment, Day, ListRequest, Root, Shelf, VersionId, expiry::PROBATION};
-use tokio::time::timeout;
 
 use super::{
     Run, Synced, each,
     listing::{Listed, ids, tombstones},
     plan::comes_from,
 };
-use crate::{Client, Error, Result};
-
-/// A source that has too few clocks to tell the time may still have all its blocks.
-const TIME_WITHIN: Duration = Duration::from_secs(20);
-
-/// The time by which the source's probations end, or 0 if it does not tell. Any key's peers will do.
-pub(super) async fn time_of(source: &Client, prefix: &str) -> u64 {
-    let Ok(key) = prefix.parse().or_else(|_| "sync".parse()) else { return 0 };
-    timeout(TIME_WITHIN, source.grid_time(&key)).await.map_or(0, |told| told.map_or(0, |time| time.earliest_ms))
-}
+use crate::{Error, Result};
 
 /// Whether no revocation at the source can reach this version any more, and none has.
 pub(super) fn has_passed(original: &Root, heard_ms: u64) -> bool {
@@ -78,10 +65,11 @@ impl Run<'_> {
         let orphans = Vec::from_iter(due.iter().copied().filter(is_an_orphan));
         let shelf = Shelf::DeletedOriginals;
         let asking = tombstones(&self.source.client, self.from.domain, shelf, &self.options.prefix, &orphans);
-        let buried = self.source.unless_down(asking).await?.unwrap_or_default();
+        let mut buried = self.source.unless_down(asking).await?.unwrap_or_default();
+        self.writers.doubt(&mut buried);
         // A tombstone that has forgotten its writer cannot tell of a revocation.
         let originals = listed.source.iter().chain(buried.iter().filter(|tombstone| tombstone.by_append));
-        let passed = BTreeSet::from_iter(originals.filter(|it| has_passed(it, self.heard_ms)).map(|it| it.id));
+        let passed = BTreeSet::from_iter(originals.filter(|it| has_passed(it, self.writers.heard_ms)).map(|it| it.id));
         self.note_probations(&buried);
         self.note_awaiting(listed.target.iter().filter(|it| it.facts.awaits_source).map(|it| Day::of(it.began_ms)));
         due.retain(|copy| passed.contains(&copy.id));
@@ -94,7 +82,7 @@ impl Run<'_> {
 
     /// Notes when the first of these originals will pass its probation.
     pub fn note_probations(&self, originals: &[Root]) {
-        let pending = originals.iter().filter(|it| it.is_on_probation(self.heard_ms) && !it.facts.is_disowned);
+        let pending = originals.iter().filter(|it| it.is_on_probation(self.writers.heard_ms) && !it.facts.is_disowned);
         self.note_due(pending.map(|it| it.arrived_ms));
     }
 
@@ -110,7 +98,7 @@ impl Run<'_> {
 
     /// No version that began on a later day has passed its probation.
     pub fn last_day_to_vouch_for(&self) -> Day {
-        Day::of(self.heard_ms.saturating_sub(PROBATION.as_millis() as u64))
+        Day::of(self.writers.heard_ms.saturating_sub(PROBATION.as_millis() as u64))
     }
 
     pub async fn disown(&self, copy: &Root) -> Result<()> {

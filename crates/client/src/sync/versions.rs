@@ -83,7 +83,7 @@ impl Run<'_> {
 
     fn copy_of(&self, root: &Root, receipt: Receipt, neighbours: Neighbours) -> Retention {
         Retention {
-            facts: Facts { awaits_source: !has_passed(root, self.heard_ms), ..facts_of_copy(root, &self.from) },
+            facts: Facts { awaits_source: !has_passed(root, self.writers.heard_ms), ..facts_of_copy(root, &self.from) },
             series: Some(root.series.clone()),
             metadata: root.metadata.clone(),
             annotation: root.annotation.clone(),

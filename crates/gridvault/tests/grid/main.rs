@@ -59,6 +59,7 @@ mod standby;
 mod tenants;
 mod traps;
 mod two_grids;
+mod two_sites;
 mod upgrades;
 mod verifying;
 mod versions;

@@ -7,6 +7,7 @@ use crate::{
 
 const SYNC: &str = "sync --to second.toml --deletions";
 const SYNC_BACK: &str = "--config second.toml sync --to first.toml";
+const UNDELETE: &str = "--config second.toml sync --to first.toml --again";
 
 /// The tenant's one backup has its name for a key.
 fn add_tenant(grid: &Grid, tenant: &str, domain: &str) {
@@ -30,7 +31,7 @@ fn tenants_with_one_name_stay_apart_and_a_domain_without_its_name_comes_back() {
     add_tenant(&first, "former", "acme");
     first.run(SYNC).succeeds();
     first.run("domain rm acme").succeeds();
-    first.run(SYNC_BACK).succeeds();
+    first.run(UNDELETE).succeeds();
     assert_eq!(keys(&first, "acme"), ["former"]);
 
     first.run("domain rm acme").succeeds();
@@ -41,7 +42,7 @@ fn tenants_with_one_name_stay_apart_and_a_domain_without_its_name_comes_back() {
     first.run("--config second.toml domain set acme-new --copies-from new.toml").succeeds();
     first.run("--config second.toml token create former --role read --domain acme --out there.toml").succeeds();
     first.run("domain set acme-old --copies-from there.toml").succeeds();
-    first.run(SYNC_BACK).succeeds();
+    first.run(UNDELETE).succeeds();
     first.run(SYNC).succeeds();
     assert_eq!([keys(&first, "acme-old"), keys(&second, "acme")], [["former"]; 2]);
     assert_eq!([keys(&first, "acme"), keys(&second, "acme-new")], [["new"]; 2]);
@@ -84,7 +85,7 @@ fn a_sync_back_from_a_domain_of_another_name_returns_only_what_was_copied_to_it(
     first.run("--config second.toml domain set vault --copies-from ours.toml").succeeds();
     first.run(SYNC).succeeds();
     first.run("rm ours").succeeds();
-    assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
+    assert!(first.run(UNDELETE).exits(77).stderr.contains("--copies-from"));
     assert_eq!(keys(&first, "acme"), ["ours"]);
 }
 
@@ -113,7 +114,7 @@ fn a_sync_back_brings_no_third_grids_backups_along() {
         grid.run(&format!("sync --to {}", second.path("grid/client.toml").display())).succeeds();
     }
     first.run("rm ours").succeeds();
-    assert!(first.run(SYNC_BACK).exits(77).stderr.contains("--copies-from"));
+    assert!(first.run(UNDELETE).exits(77).stderr.contains("--copies-from"));
     assert_eq!(keys(&first, "default"), ["ours"]);
 }
 

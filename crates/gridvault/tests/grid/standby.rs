@@ -211,10 +211,10 @@ fn nothing_that_a_thief_does_at_the_first_site_harms_the_standby_until_its_admin
     sh(step(2)).succeeds();
 
     first.run("--config db1.toml rm db1/dump --standby").exits(77);
-    first.run("domain set acme --quota 1KiB --lock-for 100years --keep-daily 1 --require-secret").succeeds();
+    first.run("domain set acme --quota 1KiB --lock-for 100years --keep-daily 1").succeeds();
     let shown = waiting(sync(""));
     first.run("token revoke db1").succeeds();
-    assert_eq!((shown.len(), waiting(sync(&format!("--accept {}", shown[0]))).len()), (4, 5));
+    assert_eq!((shown.len(), waiting(sync(&format!("--accept {}", shown[0]))).len()), (3, 4));
     assert_eq!(contract(&second), agreed);
     // A refusal is no silence.
     assert!(!first.run("--config db1.toml put db1/dump -- echo x").exits(77).stderr.contains(TURNS));
@@ -242,7 +242,7 @@ fn nothing_that_a_thief_does_at_the_first_site_harms_the_standby_until_its_admin
         gridvault --config second.toml domain set solo --quota 1GiB
         gridvault token create evil --role read --domain solo; gridvault domain set solo --copies-from solo.toml")
     .succeeds();
-    (0..2).for_each(|_| drop(sync("").succeeds()));
+    assert_eq!([(); 2].map(|()| waiting(sync("")).len()), [0, 0]);
     let solo = second.run("domain list --json").json_lines().into_iter().find(|it| it["domain"] == "solo").unwrap();
     assert_eq!(solo["quota_bytes"], 1 << 30);
     // The name is taken at the standby alone, so the first site must keep no token either.

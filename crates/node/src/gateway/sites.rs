@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join3, stream};
 use gridvault_api::{
-    AdminCommand, AdminReply, DomainChange, Error, JobRecord, JobReport, MAX_KEY_BYTES, Result, Role, Serial, Setting,
-    SiteCommand, Sites, SyncMark, Twin,
+    AdminCommand, AdminReply, DomainChange, Error, Issued, JobRecord, JobReport, MAX_KEY_BYTES, Result, Role, Serial,
+    Setting, SiteCommand, Sites, SyncMark, Twin,
 };
 use gridvault_block::Domain;
 use gridvault_protocol::{
@@ -75,8 +75,18 @@ impl AdminCommands<'_> {
 
     async fn sites_as_shown(&self) -> Result<Sites> {
         let (mut sites, map) = (self.sites().await?, self.router.map.current()?);
-        let is_shown = |serial: &Serial| self.grant.role == Role::Admin || *serial == self.grant.serial;
-        sites.twins.retain(|serial, _| is_shown(serial));
+        let (viewer, is_admin) = (self.grant, self.grant.role == Role::Admin);
+        if matches!(viewer.role, Role::Read | Role::Copy) && !sites.twins.is_empty() {
+            // The table forgets a revoked token whose name is used again, so that one's number is shown in any domain.
+            for Issued { grant, .. } in self.tokens(None).await? {
+                if grant.domain != viewer.domain || !viewer.covers(&grant.prefix) && !grant.covers(&viewer.prefix) {
+                    sites.twins.remove(&grant.serial);
+                }
+            }
+        } else {
+            sites.twins.retain(|serial, _| is_admin || *serial == viewer.serial);
+        }
+        let is_shown = |serial: &Serial| is_admin || *serial == viewer.serial || sites.twins.contains_key(serial);
         sites.revoked = map.access.revoked.iter().copied().filter(is_shown).collect();
         sites.suspended = map.access.suspended_ms.keys().copied().filter(is_shown).collect();
         Ok(sites)

@@ -133,6 +133,11 @@ impl JobPart {
         of_backups.chain(self.run.as_ref().map(|run| run.heard_ms)).max().unwrap_or(0)
     }
 
+    /// A part that dismisses all that this one tells.
+    pub(super) fn dismissal(&self) -> Self {
+        Self { dismissed_ms: self.used_ms(), ..Self::blank(self.id.clone(), self.home) }
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         self.backups.extend(&other.backups);
         self.backups.sort_unstable_by(|a, b| b.cmp(a));
@@ -242,11 +247,16 @@ impl Jobs {
         expected.chain(parts.into_iter().map(|part| JobChange::Add(part.abandoned()))).take_while(fits).collect()
     }
 
-    /// Drops those parts of a job whose latest key is `key`.
-    pub(super) fn end(&mut self, name: &str, domain: Domain, key: &Key) {
+    /// Those parts of a job whose latest key is `key`.
+    pub(super) fn ending(&self, name: &str, domain: Domain, key: &Key) -> impl Iterator<Item = &JobPart> {
         let (id, home) = (|number| JobId { name: name.into(), domain, token: Serial(number) }, key.address());
-        let gone = self.parts.range(id(0)..=id(u32::MAX)).filter(|(_, part)| part.home == home);
-        Vec::from_iter(gone.map(|(id, _)| id.clone())).iter().for_each(|id| drop(self.remove(id)));
+        self.parts.range(id(0)..=id(u32::MAX)).map(|(_, part)| &**part).filter(move |part| part.home == home)
+    }
+
+    /// Drops the parts that are [`Self::ending`].
+    pub(super) fn end(&mut self, name: &str, domain: Domain, key: &Key) {
+        let gone = Vec::from_iter(self.ending(name, domain, key).map(|part| part.id.clone()));
+        gone.iter().for_each(|id| drop(self.remove(id)));
     }
 
     pub(crate) fn add(&mut self, mut part: JobPart, now_ms: u64) {

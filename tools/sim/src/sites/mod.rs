@@ -115,6 +115,10 @@ impl Site {
         client_of(User::new(&self.grid, "user", TIMEOUT).with_token(self.tokens[&role].clone()), None)
     }
 
+    pub fn serial_of(&self, role: Role) -> gridvault_api::Serial {
+        Token::stated_grant(&self.tokens[&role].id).expect("the grid has issued it").serial
+    }
+
     /// A reader whose listings come one root at a time, and wait for `after_each` in between.
     pub fn slow_lister(
         &self,

@@ -47,6 +47,7 @@ mod sparing;
 mod stripes;
 mod surveys;
 mod tickets;
+mod twins;
 mod unproved;
 mod unread_journals;
 mod unreadable_logs;

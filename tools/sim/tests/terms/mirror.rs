@@ -259,6 +259,31 @@ fn r23_a_mirror_keeps_the_last_copy_of_dated_keys_that_no_policy_joins() {
 }
 
 #[test]
+fn r23_a_mirror_keeps_the_last_copy_of_numbered_keys_that_no_policy_joins() {
+    sites().run(async |first, second| {
+        let (older, _) = join(first.add_version("dump-1.sql"), first.add_version("dump-2.sql")).await;
+        sync(first, second).await;
+        join(first.delete(&older), second.delete(&second.versions().await[1])).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
+        let again = SyncOptions { deletions: true, again: true, ..SyncOptions::default() };
+        assert!(matches!(first.sync_to(second, &again).await.unwrap()[..], [Synced::Copied(_), Synced::Deleted(_)]));
+    });
+}
+
+#[test]
+fn r23_a_mirror_keeps_its_last_copy_if_it_has_removed_an_heir_of_another_day_and_name() {
+    sites().run(async |first, second| {
+        let older = first.add_version("full").await;
+        first.skip_to_tomorrow();
+        second.skip_to_tomorrow();
+        first.add_version("weekly").await;
+        sync(first, second).await;
+        join(first.delete(&older), second.delete(&second.versions().await[1])).await;
+        assert!(matches!(mirror(first, second).await[..], [Synced::Last(_)]));
+    });
+}
+
+#[test]
 fn a_check_of_trees_goes_round_gateways_that_are_down() {
     sites().run(async |first, _| {
         let root = first.add_version("db").await;

@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
-use gridvault_api::{AdminCommand, DomainChange, Parity, Placement};
+use anyhow::{Context, ensure};
+use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Parity, Placement};
+use gridvault_block::Salt;
 use gridvault_client::Client;
 use gridvault_grpc::ClientConfig;
 use humantime::format_duration;
@@ -106,10 +107,9 @@ impl Set {
         changes.extend(policy);
         if let Some(path) = &self.copies_from {
             let asking = copies_of(grid, path);
-            changes.extend(asking.await.with_context(|| format!("cannot ask the grid of {}", path.display()))?);
-            name_if_nameless(client, name, &changes)
-                .await
-                .with_context(|| format!("cannot change the domain {name}"))?;
+            let salts = asking.await.with_context(|| format!("cannot ask the grid of {}", path.display()))?;
+            make_ready_for(client, name, &salts).await.with_context(|| format!("cannot change the domain {name}"))?;
+            changes.extend(salts.into_iter().map(DomainChange::CopiesOf));
         }
         if !changes.is_empty() {
             let reply =
@@ -126,13 +126,18 @@ impl Set {
     }
 }
 
-/// If there is no domain with this name, and the copies are of one of this grid that has none, that one gets it.
-async fn name_if_nameless(client: &Client, name: &str, changes: &[DomainChange]) -> anyhow::Result<()> {
+/// Fails if the domain may not take copies with these salts. If there is none with this name, and the copies are of one of
+/// this grid that has none, that one gets it.
+async fn make_ready_for(client: &Client, name: &str, salts: &[Salt]) -> anyhow::Result<()> {
     let (grid, named) = (client.grid_info().await?.salt_of_grid(), super::list(client).await?);
-    let mut own = changes.iter().filter_map(|change| match change {
-        DomainChange::CopiesOf(salt) => grid.domain_with(*salt),
-        _ => None,
-    });
+    if let Some(DomainInfo { number, settings, .. }) = named.get(name) {
+        let held = [&[grid.of_domain(*number)], &settings.other_salts[..]].concat();
+        ensure!(
+            client.may_take_copies(*number, &held, salts).await?,
+            "it is the standby of another domain's clients, who could read these copies too; choose another domain"
+        );
+    }
+    let mut own = salts.iter().filter_map(|salt| grid.domain_with(*salt));
     if let Some(number) = own.find(|own| named.iter().all(|(other, info)| other != name && info.number != *own)) {
         client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
     }
@@ -140,7 +145,7 @@ async fn name_if_nameless(client: &Client, name: &str, changes: &[DomainChange])
 }
 
 /// That domain may hold copies of others, and those may be copied on.
-async fn copies_of(grid: &GridArgs, config: &Path) -> anyhow::Result<Vec<DomainChange>> {
+async fn copies_of(grid: &GridArgs, config: &Path) -> anyhow::Result<Vec<Salt>> {
     let source = grid.client_with(&ClientConfig::read(config)?, Default::default())?;
-    Ok(source.grid_info().await?.salts().map(DomainChange::CopiesOf).collect())
+    Ok(source.grid_info().await?.salts().collect())
 }

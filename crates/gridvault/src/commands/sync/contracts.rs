@@ -1,6 +1,6 @@
 //! Which changes of a domain's settings a second site takes from the first at once, and which wait for its administrator.
 //!
-//! The first site's administrator may be a thief. So only what keeps more, or refuses less, goes by itself.
+//! The first site's administrator may be a thief. So only what can neither lose a backup nor expose one goes by itself.
 
 use std::collections::BTreeSet;
 
@@ -27,8 +27,9 @@ pub fn changes(old: &DomainSettings, new: &DomainSettings) -> Changes {
     if old.lock_for != new.lock_for {
         add(false, DomainChange::LockFor(new.lock_for));
     }
+    // Nobody can take back plain text that has been stored.
     if old.requires_secret != new.requires_secret {
-        add(!new.requires_secret, DomainChange::RequiresSecret(new.requires_secret));
+        add(new.requires_secret, DomainChange::RequiresSecret(new.requires_secret));
     }
     // The longest prefix decides, so a domain's policies make sense only together.
     let prefixes = BTreeSet::from_iter(old.policies.keys().chain(new.policies.keys()));
@@ -73,7 +74,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_lowers_a_quota_changes_a_lock_or_bans_plain_text_waits() {
+    fn what_lowers_a_quota_changes_a_lock_or_allows_plain_text_waits() {
         let with = |quota_bytes, days: Option<u64>, requires_secret| DomainSettings {
             quota_bytes,
             lock_for: days.map(|days| Duration::from_secs(days * 86_400)),
@@ -81,8 +82,8 @@ mod tests {
             ..DomainSettings::default()
         };
         for (old, new, at_once_and_waiting) in [
-            (with(None, None, false), with(Some(9), Some(7), true), (0, 3)),
-            (with(Some(9), Some(7), true), with(None, None, false), (2, 1)),
+            (with(None, None, false), with(Some(9), Some(7), true), (1, 2)),
+            (with(Some(9), Some(7), true), with(None, None, false), (1, 2)),
             (with(Some(9), Some(7), true), with(Some(8), Some(8), true), (0, 2)),
             (with(Some(9), Some(7), true), with(Some(10), Some(7), true), (1, 0)),
         ] {

@@ -5,15 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::bail;
-use futures::try_join;
-use gridvault_api::{AdminCommand, AdminReply, DomainInfo, InStep, Issued, SiteCommand, Sites, SyncMark};
+use futures::{TryFutureExt, try_join};
+use gridvault_api::{DomainInfo, InStep, Issued, SiteCommand, Sites, SyncMark};
 use gridvault_block::Domain;
 use gridvault_client::{Client, SyncOptions};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{batches, routes::Route};
 use crate::commands::domain;
+
+/// Part of each mark's hash. Raise it if a mark that an earlier release has left must not be believed.
+const RULES: u8 = 1;
 
 /// What an administrator can learn of a whole grid in a few calls.
 pub struct Survey {
@@ -30,16 +32,11 @@ pub struct Survey {
 
 impl Survey {
     pub async fn of(client: &Client) -> anyhow::Result<Self> {
-        let tokens = async {
-            let AdminReply::Tokens(tokens) = client.execute(AdminCommand::ListTokens).await? else {
-                bail!("the grid did not answer with its tokens");
-            };
-            Ok(tokens)
-        };
         let key = "sync".parse()?;
         let rest =
             async { Ok(try_join!(client.grid_info(), client.sites(), client.fingerprints(), client.grid_time(&key))?) };
-        let (domains, tokens, (info, sites, fingerprints, time)) = try_join!(domain::list(client), tokens, rest)?;
+        let (domains, tokens, (info, sites, fingerprints, time)) =
+            try_join!(domain::list(client), client.tokens().err_into(), rest)?;
         let mut others = BTreeMap::<_, u64>::new();
         for Issued { grant, revoked, .. } in &tokens {
             let state = [grant.serial.0, u32::from(*revoked), u32::from(sites.suspended.contains(&grant.serial))];
@@ -50,14 +47,8 @@ impl Survey {
         Ok(Self { grid: info.grid, domains, tokens, sites, fingerprints, others, abandoned, time_ms: time.earliest_ms })
     }
 
-    fn state_of(&self, domain: Domain, fingerprints: &BTreeMap<Domain, u64>) -> impl serde::Serialize {
-        (
-            domain,
-            fingerprints.get(&domain).copied(),
-            self.others.get(&domain),
-            self.domains.get(&domain),
-            self.abandoned,
-        )
+    fn state_of(&self, domain: Domain) -> impl serde::Serialize {
+        (domain, self.fingerprints.get(&domain), self.others.get(&domain), self.domains.get(&domain), self.abandoned)
     }
 }
 
@@ -66,11 +57,11 @@ impl Survey {
 pub enum Outcome {
     /// Its mark still holds.
     Skipped,
-    /// Another run would do and say nothing before this time of the source, unless something changes.
+    /// It has found nothing to do or say. Nor would another run before this time of the source, unless something changes.
     InStep {
         until_ms: u64,
     },
-    /// Nothing was left out, but something had to be said.
+    /// Nothing was left out, but something had to be done or said.
     Complete,
     Behind,
 }
@@ -88,9 +79,8 @@ impl Before {
         Self { marks: ours.map(|mark| ((mark.domain, mark.source.0), *mark)).collect(), source, target }
     }
 
-    fn state(&self, route: &Route, at_target: &BTreeMap<Domain, u64>) -> u64 {
-        let source = self.source.state_of(route.own.number, &self.source.fingerprints);
-        let both = (source, self.target.state_of(route.theirs.number, at_target));
+    fn state(&self, route: &Route) -> u64 {
+        let both = (RULES, self.source.state_of(route.own.number), self.target.state_of(route.theirs.number));
         xxh3_64(&serde_json::to_vec(&both).expect("settings have only plain fields"))
     }
 
@@ -99,7 +89,7 @@ impl Before {
         let holds = |known: InStep| {
             (known.deletions >= options.deletions && known.returns >= options.returns)
                 && self.source.time_ms < known.until_ms
-                && known.state == self.state(route, &self.target.fingerprints)
+                && known.state == self.state(route)
         };
         let ends = [(&self.source, &route.own), (&self.target, &route.theirs)];
         match self.marks.get(&(route.theirs.number, route.own.salts[0].0)).and_then(|mark| mark.in_step) {
@@ -125,13 +115,14 @@ impl Before {
         let (mut marks, mut confirmed) = (Vec::new(), BTreeSet::new());
         for &(route, outcome) in outcomes.iter().filter(|(_, outcome)| *outcome != Outcome::Behind) {
             confirmed.insert((route.theirs.number, route.own.salts[0].0));
-            // The run may have copied what came meanwhile. If that goes again, the source looks as it did before.
-            let has_changed = at_source.get(&route.own.number) != self.source.fingerprints.get(&route.own.number);
+            // What the run has seen is then not what the mark's hash stands for.
+            let has_changed = at_source.get(&route.own.number) != self.source.fingerprints.get(&route.own.number)
+                || at_target.get(&route.theirs.number) != self.target.fingerprints.get(&route.theirs.number);
             let SyncOptions { deletions, returns, .. } = *options;
             let in_step = match outcome {
                 Outcome::Skipped => continue,
                 Outcome::InStep { until_ms } if !has_changed => {
-                    Some(InStep { state: self.state(route, &at_target), until_ms, deletions, returns })
+                    Some(InStep { state: self.state(route), until_ms, deletions, returns })
                 }
                 _ => None,
             };

@@ -4,11 +4,12 @@ mod batches;
 mod contracts;
 mod follow;
 mod jobs;
+mod lead;
 mod marks;
 mod pairing;
 mod pass;
+mod revocations;
 mod routes;
-
 mod settings;
 mod tally;
 
@@ -48,8 +49,8 @@ pub struct Args {
     // Off by default. See `SyncOptions::deletions` (journal 1260).
     #[arg(long)]
     deletions: bool,
-    /// Also copy the versions whose copies the other grid has deleted
-    // Off by default. See `SyncOptions::again` (journal 1260).
+    /// Also copy the versions that the other grid has deleted: its copies, and in a sync back its own
+    // Off by default. See `SyncOptions::again` and `returns_deleted` (journal 1260 and 5401).
     #[arg(long, conflicts_with = "follow")]
     again: bool,
     /// Also copy quotas, policies, lock rules, --require-secret, expected jobs and revocations. A change that could harm the
@@ -73,6 +74,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         deletions: args.deletions,
         again: args.again,
         returns: !args.follow,
+        returns_deleted: args.again,
         is_deletion: gridvault_s3::deletes_a_bucket,
         merged_annotation: gridvault_s3::merged_annotation,
         target_prefix: routes.target.prefix(),

@@ -1,6 +1,7 @@
 //! The two ends of a sync, and a pair of clients for each domain that it copies.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -75,6 +76,10 @@ impl End {
         Domains::new(salt, all)
     }
 
+    async fn list(&self) -> anyhow::Result<Domains> {
+        Ok(self.domains(&self.client.grid_info().await?, domain::list(&self.client).await?))
+    }
+
     /// Makes an empty domain. Its number is drawn as the grid would draw it.
     async fn create_domain(&self, name: &str, salt_of_grid: Salt) -> anyhow::Result<Identity> {
         let number = Domain(rand::random::<u32>() >> 4);
@@ -83,7 +88,8 @@ impl End {
     }
 }
 
-/// Makes the standby ready for the copies of a domain, as a sync would, and returns the name that it has there.
+/// Makes the standby ready for the copies of a domain, as a sync would, and returns the name that it has there. Fails if that
+/// one may hold another tenant's copies too.
 pub async fn domain_for_copies(
     grid: &GridArgs,
     [home, standby]: [ClientConfig; 2],
@@ -92,6 +98,12 @@ pub async fn domain_for_copies(
     let (source, target, domain) = (End::new(grid, home)?, End::new(grid, standby)?, Some(name.into()));
     let mut routes = Routes { grid, source, target, domain, follows: false, sealing: None, known: BTreeSet::new() };
     let route = routes.refresh().await?.1.into_iter().next().context("the domain has been removed")??;
+    ensure!(
+        route.theirs.salts[1..].iter().all(|salt| route.own.salts.contains(salt)),
+        "the standby's domain {} takes the copies of other domains too, which this client could read. Give the tenant a \
+         domain that has a partner of its own there",
+        route.partner
+    );
     routes.open(&route).await.map(|_| route.partner)
 }
 
@@ -218,8 +230,8 @@ impl<'a> Routes<'a> {
             let route = self.route(own.clone(), name, &shown, &mut to, &made).await;
             if route.is_ok() && own.name.is_none() && are_names_known && self.known.len() > known {
                 note(format_args!(
-                    "The source has removed or lost a domain of which {shown} holds copies. A sync back returns it. If \
-                     its tenant has left, see `gridvault domain rm` at the target."
+                    "The source has removed or lost a domain of which {shown} holds copies. A sync back with --again \
+                     returns it. If its tenant has left, see `gridvault domain rm` at the target."
                 ));
             }
             routes.push(route.with_context(|| format!("cannot sync the domain {shown}")));
@@ -233,12 +245,10 @@ impl<'a> Routes<'a> {
         let is_missing = |own: &Identity, name: &str| matches!(to.partner_of(own, name), Ok(Partner::Missing));
         let missing = chosen.iter().filter(|_| self.source.is_admin() && self.target.is_admin());
         let missing = missing.filter_map(|(_, own)| own.name.as_deref().filter(|name| is_missing(own, name)));
-        let making = stream::iter(missing).map(|name| self.target.create_domain(name, to.salt));
-        let made = making
-            .buffer_unordered(NAMES_AT_ONCE)
-            .take_while(|it| std::future::ready(it.is_ok()))
-            .collect::<Vec<_>>()
-            .await;
+        let has_failed = Cell::new(false);
+        let making = stream::iter(missing.take_while(|_| !has_failed.get()))
+            .map(|name| self.target.create_domain(name, to.salt).inspect_err(|_| has_failed.set(true)));
+        let made = making.buffer_unordered(NAMES_AT_ONCE).collect::<Vec<_>>().await;
         let numbers = made.iter().flatten().map(|domain| domain.number).collect();
         made.into_iter().flatten().for_each(|domain| to.add(domain));
         numbers
@@ -285,6 +295,9 @@ impl<'a> Routes<'a> {
             salts.truncate(1);
         }
         salts.retain(|salt| !theirs.salts.contains(salt));
+        if !salts.is_empty() && !self.target.client.may_take_copies(theirs.number, &theirs.salts, &own.salts).await? {
+            salts.clear();
+        }
         Ok(Route { name: shown.into(), salts, partner: theirs.name.clone().unwrap_or_default(), own, theirs })
     }
 
@@ -321,11 +334,17 @@ impl<'a> Routes<'a> {
                 bail!("the target has no domain named {name:?}; `gridvault token create --domain` there makes one")
             }
             Partner::Missing => {
-                drop(self.target.create_domain(name, to.salt).await.context("cannot make it at the target")?)
+                if let Err(refusal) = self.target.create_domain(name, to.salt).await {
+                    // Another sync, or a `token create`, may have made it first.
+                    *to = self.target.list().await?;
+                    return match to.named(name) {
+                        Some(_) => Box::pin(self.partner(own, name, to, made)).await,
+                        None => Err(refusal.context("cannot make it at the target")),
+                    };
+                }
             }
         }
-        let client = &self.target.client;
-        *to = self.target.domains(&client.grid_info().await?, domain::list(client).await?);
+        *to = self.target.list().await?;
         to.named(name).cloned().context("the target's domain has been removed")
     }
 

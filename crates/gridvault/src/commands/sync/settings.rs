@@ -1,24 +1,31 @@
-//! `sync --settings`: copies the domains' contracts, and what is expected of twins, and follows revocations.
+//! `sync --settings`: copies the domains' contracts, and what is expected of twins, and accepts revocations.
 //!
 //! Nothing stores what waits. It is the difference between the two grids, and `--accept` names it by its hash. So it takes
 //! effect only as it was shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use gridvault_api::{AdminCommand, AdminReply, DomainChange, Expectation, Grant, Serial, SiteCommand, VersionId};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use serde_json::json;
 
-use super::{Args, batches, contracts, marks::Before, routes::Route};
+use super::{
+    Args, batches,
+    contracts::{self, Changes},
+    lead::{self, Lead},
+    marks::Before,
+    routes::Route,
+};
 use crate::commands::{
     console::{count, note, print},
     domain::describe,
 };
 
 const COMMANDS_AT_ONCE: usize = 16;
+const WAITS: &str = "setting_waits";
 
 /// The changes that wait for the target's administrator.
 #[derive(Default, PartialEq)]
@@ -27,11 +34,18 @@ pub struct Waiting {
     lines: Vec<(String, String)>,
     changes: Vec<(Domain, Vec<DomainChange>)>,
     revocations: Vec<(String, Serial)>,
+    /// The domains whose contracts differ, and of which no ID covers any change. See [`Lead::Doubtful`].
+    undecided: Vec<String>,
+    /// The ID of `--accept`, if it is not that of these changes.
+    unaccepted: Option<String>,
 }
+
+const DOUBTFUL: &str = "its contract differs, and nothing says which site is its first. Run `sync --settings --domain` \
+                        from that one, and accept";
 
 impl Waiting {
     pub fn count(&self) -> usize {
-        self.lines.len()
+        self.lines.len() + self.undecided.len()
     }
 
     fn id(&self) -> String {
@@ -41,28 +55,36 @@ impl Waiting {
 
     pub fn show(&self, args: &Args) {
         let id = self.id();
-        self.lines.iter().for_each(|(domain, change)| say(args, "setting_waits", domain, change, Some(&id)));
+        self.lines.iter().for_each(|(domain, change)| say(args, WAITS, domain, change, Some(&id)));
+        self.undecided.iter().for_each(|domain| say(args, WAITS, domain, DOUBTFUL, None));
         if let (true, Err(waits)) = (args.follow, self.verdict()) {
             note(format_args!("warning: {waits}"));
         }
     }
 
     pub fn verdict(&self) -> anyhow::Result<()> {
-        let (changes, id) = (count(self.count(), "change"), self.id());
+        let (changes, id) = (count(self.lines.len(), "change"), self.id());
+        let refusal = self
+            .unaccepted
+            .as_ref()
+            .map(|id| format!("nothing is accepted, since the changes of {id} are not what waits"));
+        let lead_in = refusal.as_ref().map_or(String::new(), |refusal| format!("{refusal}; "));
         ensure!(
             self.lines.is_empty(),
-            "the target's administrator has yet to accept {changes}. Check that the source's has meant each, and then add \
+            "{lead_in}the target's administrator has yet to accept {changes}. Check that the source's has meant each, and then add \
              `--accept {id}` to `sync --settings`"
         );
+        refusal.map_or(Ok(()), |refusal| Err(anyhow!(refusal)))?;
+        ensure!(self.undecided.is_empty(), "no contract is copied to {}", count(self.undecided.len(), "domain"));
         Ok(())
     }
 }
 
-fn say(args: &Args, action: &str, domain: &str, change: &str, id: Option<&str>) {
+pub fn say(args: &Args, action: &str, domain: &str, change: &str, id: Option<&str>) {
     if args.json {
         drop(print(json!({"action": action, "domain": domain, "change": change, "accept": id})));
     } else {
-        note(format_args!("{} in the domain {domain}: {change}", if id.is_some() { "Waiting" } else { "Set" }));
+        note(format_args!("{} in the domain {domain}: {change}", if action == WAITS { "Waiting" } else { "Set" }));
     }
 }
 
@@ -75,22 +97,38 @@ pub async fn copy(
 ) -> anyhow::Result<(Waiting, bool)> {
     let mut waiting = Waiting::default();
     let names = BTreeMap::from_iter(routes.iter().map(|route| (route.theirs.number, route.partner.as_str())));
-    let (mut at_once, mut done) = (Vec::new(), Vec::new());
-    for route in governed(before, routes, args) {
+    let (mut at_once, mut done, mut shared) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for (route, lead) in lead::of_each(before, routes) {
         let (number, name) = (route.theirs.number, &route.partner);
         let Some((old, new)) = before.target.domains.get(&number).zip(before.source.domains.get(&route.own.number))
         else {
             continue;
         };
-        let changes = contracts::changes(&old.settings, &new.settings);
+        let mut changes = contracts::changes(&old.settings, &new.settings);
+        match lead {
+            Lead::Source => {}
+            _ if lead == Lead::Target || changes == Changes::default() => continue,
+            Lead::Shared => {
+                shared.insert(name);
+                continue;
+            }
+            Lead::Doubtful if args.domain.is_none() => {
+                waiting.undecided.push(name.clone());
+                continue;
+            }
+            _ => changes.waiting.splice(..0, std::mem::take(&mut changes.at_once)).for_each(drop),
+        }
         done.extend(changes.at_once.iter().map(|change| (name.clone(), describe(change))));
         waiting.lines.extend(changes.waiting.iter().map(|change| (name.clone(), describe(change))));
         at_once.extend((!changes.at_once.is_empty()).then_some((number, changes.at_once)));
         waiting.changes.extend((!changes.waiting.is_empty()).then_some((number, changes.waiting)));
     }
+    for name in shared.into_iter().filter(|_| !args.follow) {
+        note(format_args!("warning: the domain {name} holds the copies of several, and so takes the contract of none"));
+    }
 
     let (theirs, ours) = try_join!(expectations(source), expectations(target))?;
-    let (mut to_suspend, mut expecting) = (Vec::new(), Vec::new());
+    let mut expecting = Vec::new();
     for Grant { name, serial, domain, .. } in before.target.tokens.iter().filter(|it| !it.revoked).map(|it| &it.grant) {
         let twin = before.target.sites.twins.get(serial).filter(|twin| twin.grid == before.source.grid && twin.is_home);
         let domain = names.get(domain).copied().map(String::from);
@@ -98,10 +136,6 @@ pub async fn copy(
         let (every, was) =
             (theirs.get(&twin.serial).and_then(|it| it.every), ours.get(serial).copied().unwrap_or_default());
         if before.source.sites.revoked.contains(&twin.serial) {
-            if !before.target.sites.suspended.contains(serial) {
-                to_suspend.push(*serial);
-                done.push((domain.clone(), format!("the token {name} may only read, since its twin is revoked")));
-            }
             waiting.lines.push((domain, format!("the revocation of the token {name}, which ends its reads too")));
             waiting.revocations.push((name.clone(), *serial));
         } else if every != was.every {
@@ -111,54 +145,24 @@ pub async fn copy(
         }
     }
 
-    let suspend = |serials| SiteCommand::Suspend { serials, is_suspended: true };
-    let suspending = batches::send(target, &to_suspend, SiteCommand::MAX_ITEMS, suspend);
-    suspending.await.context("cannot stop the writes of revoked tokens")?;
     set_domains(target, &at_once).await?;
     execute_all(target, expecting).await?;
-    if let Some(accepted) = args.accept.as_ref().filter(|_| waiting.count() > 0) {
-        if *accepted == waiting.id() {
+    if let Some(accepted) = &args.accept {
+        if *accepted == waiting.id() && !waiting.lines.is_empty() {
             set_domains(target, &waiting.changes).await?;
             let revoke = |(name, serial): &(String, Serial)| AdminCommand::RevokeToken {
                 name: name.clone(),
                 serial: Some(*serial),
             };
             execute_all(target, waiting.revocations.iter().map(revoke).collect()).await?;
-            done.extend(std::mem::take(&mut waiting).lines);
+            done.append(&mut waiting.lines);
+            waiting = Waiting { undecided: waiting.undecided, ..Waiting::default() };
         } else {
-            note(format_args!("warning: nothing is accepted, since the changes that wait are not those of {accepted}"));
+            waiting.unaccepted = Some(accepted.clone());
         }
     }
     done.iter().for_each(|(domain, change)| say(args, "setting", domain, change, None));
     Ok((waiting, !done.is_empty()))
-}
-
-/// The routes along which contracts go. None goes from a standby to its first site, or the two would undo each other's. Nor does
-/// any go to a domain that holds the copies of several.
-///
-/// The source's administrator can claim to hold the copies of any domain. Then only the target's twins tell which site is first.
-fn governed<'a>(before: &Before, routes: &'a [Route], args: &Args) -> Vec<&'a Route> {
-    let twins = BTreeSet::from_iter(before.target.tokens.iter().filter_map(|token| {
-        let twin = before.target.sites.twins.get(&token.grant.serial).filter(|twin| twin.grid == before.source.grid)?;
-        Some((token.grant.domain, twin.is_home))
-    }));
-    let is_source_first = |Route { own, theirs, .. }: &Route| {
-        !twins.contains(&(theirs.number, false))
-            && (twins.contains(&(theirs.number, true))
-                || own.salts[1..].iter().all(|salt| !theirs.salts.contains(salt)))
-    };
-    let mut sources = BTreeMap::<_, usize>::new();
-    routes.iter().for_each(|route| *sources.entry(route.theirs.number).or_default() += 1);
-    let (taken, left): (Vec<&Route>, Vec<_>) =
-        routes.iter().partition(|route| is_source_first(route) && sources[&route.theirs.number] == 1);
-    if let Some(first) = left.first().filter(|_| !args.follow) {
-        note(format_args!(
-            "warning: no contract is copied from {}, such as {}: the target may be their first site, or keeps several in one",
-            count(left.len(), "domain"),
-            first.name
-        ));
-    }
-    taken
 }
 
 /// A domain with hundreds of new policies takes several commands. See [`contracts::changes`] for why that is safe.

@@ -50,6 +50,8 @@ pub struct Counts {
     overtaken: usize,
     /// Copies that a mirror is to delete once it has taken all others.
     waiting: usize,
+    /// The target's own versions, which it has deleted.
+    left: usize,
     pub failed: usize,
     #[serde(skip)]
     denied: usize,
@@ -108,7 +110,7 @@ impl Tally {
                 ("waiting", &mut counts.waiting, root, Some(why))
             }
             Synced::Last(root) => {
-                let why = "the source has deleted it, but the target has deleted the copies that would take its place, \
+                let why = "the source has deleted it, but the target has deleted the copies that may take its place, \
                            so it is kept. `sync --deletions --again` copies those anew";
                 ("kept", &mut counts.kept, root, Some(why.into()))
             }
@@ -133,6 +135,7 @@ impl Tally {
                 );
                 ("failed", &mut counts.failed, root, Some(why))
             }
+            Synced::NotReturned(root) => ("left", &mut counts.left, root, None),
             Synced::Hiding(root) => ("hiding", &mut counts.hiding, root, None),
             Synced::Bucket(root) => {
                 if !self.follows {
@@ -205,6 +208,12 @@ impl Tally {
 
     pub fn sum_up(&self) -> anyhow::Result<()> {
         let (counts, sent_bytes) = (self.counts(), self.traffic.0.sent_bytes() - self.traffic.1);
+        if counts.left > 0 {
+            note(format_args!(
+                "Left out {} that the target has deleted; --again returns those",
+                count(counts.left, "version")
+            ));
+        }
         if self.json {
             let mut line = json!(counts);
             line["sent_bytes"] = sent_bytes.into();

@@ -292,7 +292,7 @@ fn a_page_of_versions_goes_on_after_a_late_copy_that_has_been_deleted() {
         "for night in 1 2 3 4; do gridvault put dumps/db -- echo $night; done >&2
          gridvault sync --to second.toml >&2
          for night in 1 2 3; do gridvault rm dumps/db --version $night; done >&2
-         gridvault --config second.toml sync --to grid/client.toml >&2
+         gridvault --config second.toml sync --to grid/client.toml --again >&2
          page() { aws s3api list-object-versions --bucket dumps --max-keys 2 --no-paginate --output text \"$@\"; }
          marker=$(page --query NextVersionIdMarker)
          gridvault rm dumps/db --version 7 >&2

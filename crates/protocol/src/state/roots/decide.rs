@@ -429,8 +429,10 @@ impl Draft<'_> {
             follows_its_original || root.facts.origin.as_ref().is_none_or(|it| it.grid == self.stamp.grid);
         // A copy's probation begins later than its original's, so the original's counts twice.
         let is_recent = u128::from(self.stamp.time_ms.saturating_sub(root.arrived_ms)) < 2 * PROBATION.as_millis();
-        // The revocation of a sync's token says nothing of the versions that it has passed on.
-        let is_suspect = root.facts.is_disowned || root.by_append && !root.is_copy();
+        // The revocation of a sync's token says nothing of the versions that it has passed on. A signed version has a
+        // writer with a twin, whose copies await their source whatever its role.
+        let is_suspect =
+            root.facts.is_disowned || (root.by_append || root.facts.signature.is_some()) && !root.is_copy();
         // No other record is ever copied, and those of uploads come and go by the thousand.
         let may_be_copied = !root.key.is_reserved() || root.key.configured_bucket().is_some();
         (may_be_copied || !as_original).then_some(Burial { as_original, notes_writer: is_recent && is_suspect })
@@ -510,7 +512,14 @@ impl Draft<'_> {
         let is_last = || self.roots.look_up(&Grant::retention(domain), &deleted.key, None).is_none();
         if may_end_a_job && matches!(deleted.facts.kind, Kind::Stream | Kind::Directory) && is_last() {
             for name in self.stamp.joint_job.clone().into_iter().chain([deleted.series.to_string()]) {
+                // The other site of a client that has a standby learns only of records that exist.
+                let has_a_standby = deleted.facts.signature.is_some() && !deleted.is_copy();
+                let ending = self.roots.jobs.ending(&name, domain, &deleted.key).filter(|_| has_a_standby);
+                let dismissals = Vec::from_iter(ending.map(JobPart::dismissal));
                 self.add(Effect::EndJob { name, domain });
+                for part in dismissals {
+                    self.add(Effect::NoteJob { part: part.into(), time_ms: self.stamp.time_ms });
+                }
             }
         }
     }

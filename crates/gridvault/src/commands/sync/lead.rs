@@ -1,0 +1,45 @@
+//! Which of two paired domains has the contract that the other takes.
+//!
+//! Only the target's own records say that it follows the source. Salts say nothing of that: after a sync each way, either
+//! domain has the other's, and the source's administrator can claim any.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_block::Domain;
+
+use super::{marks::Before, routes::Route};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lead {
+    /// The target's domain follows the source's.
+    Source,
+    /// The source's domain follows the target's, which takes nothing from it.
+    Target,
+    /// Nobody has said, so every change waits.
+    Unstated,
+    /// Likewise, but the source's domain takes copies of the target's, and may be its standby. So that no routine
+    /// acceptance wipes a first site's contract, the changes are offered only with `--domain`.
+    Doubtful,
+    /// The target's domain holds the copies of several, and takes the contract of none.
+    Shared,
+}
+
+pub fn of_each<'a>(before: &Before, routes: &'a [Route]) -> Vec<(&'a Route, Lead)> {
+    let twins = BTreeSet::from_iter(before.target.tokens.iter().filter_map(|token| {
+        let twin = before.target.sites.twins.get(&token.grant.serial).filter(|twin| twin.grid == before.source.grid)?;
+        Some((token.grant.domain, twin.is_home))
+    }));
+    let mut sources = BTreeMap::<Domain, usize>::new();
+    routes.iter().for_each(|route| *sources.entry(route.theirs.number).or_default() += 1);
+    let lead = |Route { own, theirs, .. }: &Route| {
+        let [is_source_home, is_target_home] = [true, false].map(|is_home| twins.contains(&(theirs.number, is_home)));
+        match (is_source_home, is_target_home) {
+            _ if sources[&theirs.number] > 1 => Lead::Shared,
+            (true, false) => Lead::Source,
+            (false, true) => Lead::Target,
+            _ if own.salts.contains(&theirs.salts[0]) => Lead::Doubtful,
+            _ => Lead::Unstated,
+        }
+    };
+    routes.iter().map(|route| (route, lead(route))).collect()
+}
