@@ -42,9 +42,20 @@ impl Client {
             never = self.keep_reporting(naming, began) => match never {},
         };
         if let Some(failure) = outcome.as_ref().err().map(|error| self.words_for(error)) {
-            let _ = timeout(FAILURE_TIMEOUT.min(self.options.timeout), self.report(naming, began, Some(failure))).await;
+            let _ =
+                timeout(FAILURE_TIMEOUT.min(self.options.timeout), self.quiet().report(naming, began, Some(failure)))
+                    .await;
         }
         outcome
+    }
+
+    /// Returns once the grid has logged that the backup is running, and so has shown that its supernode takes writes. What the
+    /// grid refuses is left to the backup.
+    pub async fn until_writable(&self, naming: &Naming) -> Result<()> {
+        match self.report(naming, Instant::now(), None).await {
+            Err(Error::Refused(_)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// For a caller that knows that its token may not delete `key`, and has been told to. It sends a deletion that names
@@ -84,13 +95,13 @@ impl Client {
         sleep(RUNNING_AFTER).await;
         loop {
             let pause = JobReport::pause_after(began.elapsed());
-            let _ = futures::future::join(timeout(pause, self.report(naming, began, None)), sleep(pause)).await;
+            let _ = futures::future::join(timeout(pause, self.quiet().report(naming, began, None)), sleep(pause)).await;
         }
     }
 
     async fn report(&self, naming: &Naming, began: Instant, failure: Option<String>) -> Result<()> {
-        let (quiet, Naming { key, series }) = (self.quiet(), naming.clone());
-        let (time, elapsed_ms) = (quiet.time(&key).await?, began.elapsed().as_millis() as u64);
-        quiet.execute(AdminCommand::ReportJob(JobReport { key, series, time, elapsed_ms, failure })).await.map(drop)
+        let Naming { key, series } = naming.clone();
+        let (time, elapsed_ms) = (self.time(&key).await?, began.elapsed().as_millis() as u64);
+        self.execute(AdminCommand::ReportJob(JobReport { key, series, time, elapsed_ms, failure })).await.map(drop)
     }
 }

@@ -8,7 +8,7 @@ use gridvault_api::{
 };
 use gridvault_block::{Domain, Salt};
 
-use crate::{Client, Result, error::invalid, roots::ask_for, session::Session};
+use crate::{Client, Result, error::invalid};
 
 /// How many keys are searched for what a client has stored at its other site.
 const KEYS_SEARCHED: usize = 10_000;
@@ -42,11 +42,6 @@ impl Client {
         let are_sealed: Vec<bool> =
             self.list("", false).take(KEYS_SEARCHED).try_filter_map(seal_of_own).try_collect().await?;
         Ok(!are_sealed.is_empty() && !are_sealed.contains(&true))
-    }
-
-    /// Returns once the supernode of `key` takes writes. Its leader answers no deduplication query before that.
-    pub async fn until_writable(&self, key: &Key) -> Result<()> {
-        ask_for(&Session::new(self), key.address()).await.map(drop)
     }
 
     /// What the grid knows of other sites.

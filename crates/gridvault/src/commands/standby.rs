@@ -56,7 +56,7 @@ pub async fn back_up(
     let at_home = async {
         // No input is touched before the site takes writes, so even a pipe or a command can go to the standby.
         client.grid_info().await?;
-        client.until_writable(&job.key).await?;
+        client.until_writable(&job).await?;
         store(domain.enter(grid, scope).await?, &rerun).await
     };
     // Silence is no failure of the job yet, so it is not reported as one.

@@ -158,7 +158,7 @@ fn a_revocation_reaches_the_copies_of_versions_that_have_been_removed() {
     sync(&first, &second, "");
     first.shell("gridvault rm before && gridvault rm honest && gridvault rm returned").succeeds();
     first.shell("gridvault token revoke thief && gridvault rm after").succeeds();
-    sync(&second, &first, "returned");
+    sync(&second, &first, "returned --again");
     sync(&first, &second, "");
     assert_eq!(written.map(|(_, key)| facts(key).is_disowned), [true, true, false, false]);
     // The returned version bears the sync's token, so the revocation misses it. But nobody can vouch for its copy any more.

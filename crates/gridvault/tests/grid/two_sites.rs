@@ -188,11 +188,13 @@ fn a_job_that_ends_with_its_key_ends_at_the_standby_too() {
 fn a_backup_turns_with_the_exclusions_that_a_pipe_gave_and_a_command_before_it_starts() {
     let (first, _second) = two_grids();
     add_client(&first, "web", "append", "acme");
-    sh(&first, "mkdir -p tree/private; echo key >tree/private/key; head -c 6M /dev/urandom >tree/large");
+    sh(&first, "mkdir -p tree/private; echo key >tree/private/key; head -c 12M /dev/urandom >tree/large");
     let backup = "gridvault --config web.toml backup web tree --limit 512KiB --timeout 15s";
     thread::scope(|scope| {
         let backup = scope.spawn(|| sh(&first, &format!("echo /private | {backup} --exclude-from /dev/stdin")));
-        wait_until("the backup is under way", || first.run("overdue --all").text().contains("running"));
+        let stored =
+            || first.run("domain list --json").json_lines().iter().any(|it| it["stored_bytes"].as_u64() > Some(0));
+        wait_until("the backup is under way", stored);
         // The gateways go on answering, but no supernode takes a write.
         first.kill(&first.names("node")[..2]);
         let said = first.run("--config web.toml put db --timeout 15s -- echo dump").succeeds().stderr;
