@@ -20,7 +20,11 @@ impl Client {
 
     /// Whether this client, whose token here is `token`, has made the version's content at either of its sites.
     pub fn has_written(&self, root: &Root, token: Serial) -> bool {
-        root.is_written_by(token) || self.twin_key.as_ref().is_some_and(|key| key.has_signed(root))
+        root.is_written_by(token) || self.has_signed(root)
+    }
+
+    pub(crate) fn has_signed(&self, root: &Root) -> bool {
+        self.twin_key.as_ref().is_some_and(|key| key.has_signed(root))
     }
 
     /// Call this last, since the signature covers the seal.

@@ -5,7 +5,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     num::NonZero,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -46,9 +46,9 @@ pub struct GridArgs {
     #[arg(long, hide = true)]
     pub in_job: bool,
 
-    /// Whether the command has gone to the first of two sites.
+    /// Whether the command waits for the first of two sites.
     #[arg(skip)]
-    pub has_unused_standby: OnceLock<bool>,
+    pub has_unused_standby: Arc<AtomicBool>,
 
     #[command(flatten)]
     pub secret: crate::secret::SecretArgs,

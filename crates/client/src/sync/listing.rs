@@ -147,7 +147,7 @@ pub(super) fn ids(roots: &[Root]) -> BTreeSet<VersionId> {
 
 /// The tombstones that `roots` have on this shelf. They are buckets' records, or lie under `prefix`. Each page begins at a
 /// key that is of interest.
-pub(super) async fn tombstones(
+pub(crate) async fn tombstones(
     client: &Client,
     domain: Domain,
     shelf: Shelf,

@@ -31,6 +31,7 @@ use futures::{
 };
 use gridvault_api::{self as api, DomainSettings, GridInfo, Key, Root};
 
+pub(crate) use self::listing::tombstones;
 pub use self::writers::Writers;
 use self::{listing::Listed, plan::Plan, source::Source, window::Window};
 use crate::{

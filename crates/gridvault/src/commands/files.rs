@@ -46,11 +46,11 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_for_content(grid).await?;
     let path = args.path.clone().unwrap_or_default();
     if args.versions {
-        return list_versions(&scope, &args, &path).await;
+        return list_versions(&args.domain.connect_for_content(grid).await?, &args, &path).await;
     }
+    let scope = args.domain.connect_to_read(grid, &args.key, &args.version, args.last_known.last_known).await?;
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;
     scope.check_seal(&root)?;
     let cannot_list = || format!("cannot list {}", named(&root));

@@ -59,7 +59,7 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_to_read(grid, &args.key, &args.version, args.last_known.last_known).await?;
     let client = &scope.client.for_a_lone_restore();
     let started = Instant::now();
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;

@@ -1,14 +1,16 @@
 //! `gridvault ls`: lists keys and their versions.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{AdminCommand, AdminReply, Completeness, Grant, RESERVED_KEYS, Role, Serial, rfc3339};
+use gridvault_client::Among;
 use serde_json::json;
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::{
     console::{print, shown, size},
+    newest,
     target::{DomainArg, LastKnownArg, Scope},
 };
 use crate::connect::GridArgs;
@@ -30,7 +32,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["versions", "last_known"])]
     unfinished: bool,
     /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, held_until, token,
-    /// domain, delete_marker, incomplete, id, began, origin, new_percent and token_serial.
+    /// domain, delete_marker, incomplete, id, began, origin, new_percent, token_serial and at_standby.
     /// The token is its name, or null if that is not known
     // Off by default, since people read the output; turn it on in scripts. Not measured, and no journal entry.
     #[arg(long)]
@@ -45,14 +47,24 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let mut domains = scope.domain_names();
     let prefix = args.prefix.unwrap_or_default();
-    let mut roots = pin!(match args.last_known.last_known {
+    let at_standby = match args.versions || args.unfinished || args.last_known.last_known {
+        true => BTreeMap::new(),
+        false => scope.ask_both(grid, Among::Keys(&prefix)).await?,
+    };
+    let roots = match args.last_known.last_known {
         _ if args.unfinished => scope.client.list_unfinished(&prefix).boxed(),
         true => scope.client.list_last_known(&prefix, args.versions).boxed(),
         false => scope.client.list_patiently(&prefix, args.versions).boxed(),
-    });
+    };
+    let mut roots = match at_standby.is_empty() {
+        true => roots.map_ok(|root| (root, false)).boxed(),
+        false => stream::iter(newest::merge(roots.try_collect().await?, &at_standby)).map(Ok).boxed(),
+    };
     let (now_ms, mut is_empty) = (OnceCell::new(), true);
     let (own, writers) = (scope.config.grant(), OnceCell::new());
-    while let Some(root) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
+    while let Some((mut root, is_at_standby)) = roots.try_next().await.map_err(|error| args.last_known.advise(error))? {
+        // The standby has other numbers for this client's token and domain.
+        own.iter().filter(|_| is_at_standby).for_each(|own| (root.token, root.domain) = (own.serial, own.domain));
         let is_marker = gridvault_s3::is_delete_marker(&root);
         let is_deleted = is_marker && !args.versions && !root.is_contested();
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_deleted {
@@ -80,7 +92,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 "began": rfc3339(root.began_ms), "sealed": root.facts.seal.is_some(), "origin": origin,
                 "new_percent": root.facts.new_percent, "token_serial": root.token,
                 "distrusted": root.facts.doubt.map(|why| why.to_string()), "held_until": held_until,
-                "unproved": root.facts.is_unproved, "series": root.series, "contested": root.is_contested(),
+                "unproved": root.facts.is_unproved, "series": root.series, "at_standby": is_at_standby, "contested": root.is_contested(),
             })
             .to_string()
         } else {
@@ -113,7 +125,13 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
                 root.facts.doubt.map_or(String::new(), |why| format!("  (distrusted: {why})")),
                 if root.facts.is_unproved { "  (unproved)".into() } else { String::new() },
                 if root.facts.seal.is_some() { "  (sealed)" } else { "" },
-                if root.is_copy() { "  (copy)" } else { "" },
+                if is_at_standby {
+                    "  (at the standby)"
+                } else if root.is_copy() {
+                    "  (copy)"
+                } else {
+                    ""
+                },
                 if root.is_contested() { "  (may not be the newest)" } else { "" },
                 domains.suffix(root.domain).await?,
             )

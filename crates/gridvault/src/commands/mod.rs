@@ -20,6 +20,7 @@ mod lock;
 mod log;
 #[cfg(target_os = "linux")]
 mod mount;
+mod newest;
 mod overdue;
 #[cfg(target_os = "linux")]
 mod pipe;

@@ -69,7 +69,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let is_to_stdout = args.dir.as_os_str() == "-";
     ensure!(!is_to_stdout || args.paths.len() == 1, ONE_FILE);
     ensure!(!is_to_stdout || !args.delete, "--delete needs a directory; write ./- for one of that name");
-    let scope = args.domain.connect_for_content(grid).await?;
+    let scope = args.domain.connect_to_read(grid, &args.key, &args.version, args.last_known.last_known).await?;
     let client = &scope.client.for_a_lone_restore();
     let (started, progress) = (Instant::now(), Arc::<Progress>::default());
     let root = args.last_known.look_up(&scope, &args.key, &args.version).await?;

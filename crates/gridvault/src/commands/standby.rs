@@ -1,8 +1,8 @@
-//! A configuration with a standby: a backup turns to it by itself, and any other command only with `--standby`.
+//! A configuration with a standby: a backup turns to it by itself, and a read of the newest version [asks both](super::newest).
 //!
 //! Nothing is remembered from one command to the next. Each tries the first site first, and so returns to it by itself.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, anyhow};
 use gridvault_api::{Error, rfc3339};
@@ -18,6 +18,8 @@ use crate::connect::GridArgs;
 
 /// For how long no gateway of the first site must have answered.
 const SILENCE: Duration = Duration::from_secs(60);
+/// The same for either site, before any other command gives up and names the flag that chooses one.
+pub const BRIEF_SILENCE: Duration = Duration::from_secs(30);
 /// A restore must not wait long for a remark, nor a job for the report of its failure.
 const ASIDE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -87,7 +89,8 @@ pub async fn report_if_unheard(grid: &GridArgs, scope: &Scope, job: &Naming, fai
 pub async fn greet(scope: &Scope) -> anyhow::Result<()> {
     let Some(other) = &scope.config.standby else { return Ok(()) };
     if !scope.config.is_at_standby {
-        return Ok(impatient(&scope.client, SILENCE).grid_info().await.map(drop)?);
+        let silence = if scope.keeps_to_its_site { Duration::MAX } else { BRIEF_SILENCE };
+        return Ok(impatient(&scope.client, silence).grid_info().await.map(drop)?);
     }
     let domain = scope.client.grid_info().await.context("at the standby")?.domain;
     let last_sync = async {
@@ -111,7 +114,7 @@ pub async fn greet(scope: &Scope) -> anyhow::Result<()> {
 
 /// Names the flag in the error of a read for which the first site was silent.
 pub fn advise(grid: &GridArgs, error: anyhow::Error) -> anyhow::Error {
-    match grid.has_unused_standby.get() == Some(&true) && is_silence(&error) {
+    match grid.has_unused_standby.load(Relaxed) && is_silence(&error) {
         true => error
             .context("the first site is silent; --standby reads from the other, which may lack the newest versions"),
         false => error,

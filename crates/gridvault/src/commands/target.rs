@@ -1,6 +1,10 @@
 //! Resolves which backup a command refers to: the `--domain`, `--version` and `--at` options.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, bail};
 use gridvault_api::{DEFAULT_DOMAIN, Error, Key, Role, Root, Version, precedence::newest_at, rfc3339};
@@ -23,10 +27,14 @@ pub struct DomainArg {
     // which is otherwise refused (journal 070). The gain was not measured.
     #[arg(long, value_name = "D")]
     domain: Option<String>,
-    /// Go to the standby of the client's configuration, which may lack the newest versions
+    /// Go only to the standby of the client's configuration, which may lack the newest versions
     // Off by default, since only a backup can turn without a wrong answer. Use it while the first site is down (journal 4280).
     #[arg(long)]
     standby: bool,
+    /// Go only to the first site, which may lack what the standby has taken
+    // Off by default, since the answer may be stale after a failover. Use it while the standby is down (journal 5402).
+    #[arg(long, overrides_with = "standby")]
+    first_site: bool,
 }
 
 #[derive(clap::Args)]
@@ -41,13 +49,18 @@ pub struct VersionArg {
 }
 
 impl VersionArg {
+    /// Unless a number names the version, the latest time that it may have.
+    pub fn newest_until_ms(&self) -> Option<u64> {
+        self.version.is_none().then(|| self.at.unwrap_or(u64::MAX))
+    }
+
     pub async fn resolve(
         &self,
         scope: &Scope,
         key: &Key,
         last_known: bool,
     ) -> gridvault_client::Result<Option<Version>> {
-        let Some(at_ms) = self.at else { return Ok(self.version) };
+        let Some(at_ms) = self.at.filter(|_| scope.chosen.is_none()) else { return Ok(scope.chosen.or(self.version)) };
         let versions = scope.client.versions(key, last_known).await?;
         // A key whose leader is out of reach may have too few peers to tell the time.
         let now_ms = match last_known {
@@ -123,11 +136,19 @@ pub struct Scope {
     pub domain: Option<Domain>,
     sees_all_domains: bool,
     sealing: Option<Sealing>,
+    /// The version that has been found to be the newest of two sites.
+    chosen: Option<Version>,
+    /// A flag has chosen the site.
+    pub keeps_to_its_site: bool,
 }
 
 impl DomainArg {
     pub fn named(domain: &str) -> Self {
-        Self { domain: Some(domain.into()), standby: false }
+        Self { domain: Some(domain.into()), ..Self::default() }
+    }
+
+    fn uses_both_sites(&self) -> bool {
+        !self.standby && !self.first_site
     }
 
     pub async fn connect(&self, grid: &GridArgs) -> anyhow::Result<Scope> {
@@ -152,7 +173,7 @@ impl DomainArg {
             match job {
                 None => standby::greet(&scope).await?,
                 // Its token has only one domain, which is checked once the backup knows its site.
-                Some(_) if scope.config.standby.is_some() && !self.standby => return Ok(scope),
+                Some(_) if scope.config.standby.is_some() && self.uses_both_sites() => return Ok(scope),
                 Some(_) => {}
             }
             self.enter(grid, scope).await
@@ -176,9 +197,10 @@ impl DomainArg {
     }
 
     fn open(&self, grid: &GridArgs, config: ClientConfig) -> anyhow::Result<Scope> {
-        grid.has_unused_standby.get_or_init(|| config.standby.is_some() && !self.standby);
+        grid.has_unused_standby.store(config.standby.is_some() && !self.standby, Relaxed);
         let no_standby = "the client's configuration has no standby; see `gridvault token create --standby`";
-        Scope::open(grid, if self.standby { config.turned().context(no_standby)? } else { config })
+        let scope = Scope::open(grid, if self.standby { config.turned().context(no_standby)? } else { config })?;
+        Ok(Scope { keeps_to_its_site: !self.uses_both_sites(), ..scope })
     }
 
     pub async fn enter(&self, grid: &GridArgs, scope: Scope) -> anyhow::Result<Scope> {
@@ -209,15 +231,23 @@ impl Scope {
             domain: None,
             sees_all_domains,
             sealing: None,
+            chosen: None,
+            keeps_to_its_site: false,
         })
     }
 
-    /// The same client at its standby, if it has one and is not there. That connects only once it is used.
+    /// The same client at its standby, if it has one and may go there. That connects only once it is used.
     pub fn at_standby(&self, grid: &GridArgs) -> anyhow::Result<Option<Self>> {
-        let Some(config) = self.config.turned().filter(|config| config.is_at_standby) else { return Ok(None) };
+        let Some(config) = self.config.turned().filter(|config| config.is_at_standby && !self.keeps_to_its_site) else {
+            return Ok(None);
+        };
         let (token, scope) = (config.grant().map(|grant| grant.serial), Self::open(grid, config)?);
         let sealing = self.sealing.clone().map(|sealing| Sealing { token, ..sealing });
         Ok(Some(Self { client: scope.client.with_own_token(token).with_sealing(sealing.clone()), sealing, ..scope }))
+    }
+
+    pub fn choosing(self, version: Version) -> Self {
+        Self { chosen: Some(version), ..self }
     }
 
     /// Fails unless the version may be read. Says when it was sealed, since a grid could offer an old one as the newest.

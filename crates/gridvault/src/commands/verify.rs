@@ -53,13 +53,13 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let scope = args.domain.connect_for_content(grid).await?;
     match args.key {
         Some(key) => {
+            let scope = args.domain.connect_to_read(grid, &key, &args.version, false).await?;
             let version = args.version.resolve(&scope, &key, false).await?;
             one(&scope.client, &scope.look_up(&key, version).await?).await
         }
-        None => all(&scope).await,
+        None => all(&args.domain.connect_for_content(grid).await?).await,
     }
 }
 

@@ -203,3 +203,39 @@ fn a_backup_turns_with_the_exclusions_that_a_pipe_gave_and_a_command_before_it_s
     let files = first.run("--config web.toml files web --standby").succeeds().text();
     assert!(files.contains("large") && !files.contains("private"), "{files}");
 }
+
+#[test]
+fn a_client_with_a_standby_reads_the_newest_that_it_has_stored_at_either_site() {
+    let (first, second) = two_grids();
+    add_client(&first, "db", "write", "acme");
+    let client = |line: &str| first.run(&format!("--config db.toml {line}"));
+    let get = |flags: &str| String::from_utf8(client(&format!("get db {flags}")).succeeds().stdout).unwrap();
+    client("put db -- echo monday").succeeds();
+    first.run("sync --to second.toml").succeeds();
+    client("put db --standby -- echo tuesday").succeeds();
+    assert_eq!(["", "--first-site", "--version 1"].map(get), ["tuesday\n", "monday\n", "monday\n"]);
+    sh(
+        &first,
+        "export GRIDVAULT_CONFIG=db.toml; mkdir tree mnt; echo x >tree/file; gridvault backup etc tree --standby
+        gridvault restore etc back; diff -r tree back; gridvault files etc | grep file; gridvault verify etc",
+    );
+    let listed = client("ls --json").json_lines();
+    let listed = Vec::from_iter(listed.iter().map(|it| format!("{} {} {}", it["key"], it["domain"], it["at_standby"])));
+    assert_eq!(listed, [r#""db" "acme" true"#, r#""etc" "acme" true"#]);
+    assert!(client("mount mnt").exits(1).stderr.contains("--first-site"));
+
+    // Neither a version of another writer counts, nor an older one, nor one that the first site has deleted.
+    second.run("put db --domain acme -- echo forged").succeeds();
+    assert_eq!(get(""), "tuesday\n");
+    client("put db -- echo wednesday").succeeds();
+    assert_eq!(get(""), "wednesday\n");
+    client("put gone -- echo mistake").succeeds();
+    first.run("sync --to second.toml").succeeds();
+    client("rm gone").succeeds();
+    client("get gone").exits(3);
+
+    second.kill_all();
+    assert!(client("get db --timeout 5s").exits(75).stderr.contains("--first-site"));
+    client("put db -- echo thursday").succeeds();
+    assert_eq!(["--first-site", "--version 3"].map(get), ["thursday\n"; 2]);
+}
