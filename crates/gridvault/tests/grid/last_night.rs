@@ -74,3 +74,17 @@ fn the_morning_check_fails_while_backups_that_are_done_cannot_be_read() {
         outcome.code == Some(1) && outcome.stderr.contains("1 done") && outcome.stderr.contains("gridvault verify")
     });
 }
+
+#[test]
+fn a_job_keeps_its_flag_when_last_nights_key_expires_and_ends_with_its_last_key() {
+    let grid = Grid::up("--nodes 12");
+    grid.token("db", "--role write --domain acme --expect-every 26h");
+    for (day, lines) in [(1, 90_000), (2, 90_000), (3, 90_000), (4, 9)] {
+        grid.run_as("db", &format!("put db/2027-01-0{day} -- seq {lines}")).succeeds();
+    }
+    grid.run("expire db/ --domain acme --together --keep-last 1").succeeds();
+    assert_eq!(grid.run("ls --json").json()["key"], "db/2027-01-04");
+    assert_eq!(job(&grid, "db/*")["flag"], "far_smaller");
+    grid.run("rm db/2027-01-04 --domain acme").succeeds();
+    assert_eq!(job(&grid, "db/*"), Value::Null);
+}

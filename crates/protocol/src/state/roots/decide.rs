@@ -510,11 +510,17 @@ impl Draft<'_> {
         let (by, domain) = (&self.stamp.by, deleted.domain);
         let may_end_a_job = by.role >= Role::DomainAdmin || by.serial == Serial::RETENTION;
         let is_last = || self.roots.look_up(&Grant::retention(domain), &deleted.key, None).is_none();
-        if may_end_a_job && matches!(deleted.facts.kind, Kind::Stream | Kind::Directory) && is_last() {
+        // What is displaced has a successor in its series, with which it is yet to be compared. Only a mirror's may have none.
+        let goes_on = self.request.displacement().is_some_and(|it| !it.is_copied);
+        if may_end_a_job && !goes_on && matches!(deleted.facts.kind, Kind::Stream | Kind::Directory) && is_last() {
             for name in self.stamp.joint_job.clone().into_iter().chain([deleted.series.to_string()]) {
-                // The other site of a client that has a standby learns only of records that exist.
-                let has_a_standby = deleted.facts.signature.is_some() && !deleted.is_copy();
-                let ending = self.roots.jobs.ending(&name, domain, &deleted.key).filter(|_| has_a_standby);
+                // A standby may know of the job too, and so may the supernodes of its earlier keys.
+                let is_known_elsewhere = deleted.facts.signature.is_some() || name != deleted.key.as_str();
+                let ending = self
+                    .roots
+                    .jobs
+                    .ending(&name, domain, &deleted.key)
+                    .filter(|_| is_known_elsewhere && !deleted.is_copy());
                 let dismissals = Vec::from_iter(ending.map(JobPart::dismissal));
                 self.add(Effect::EndJob { name, domain });
                 for part in dismissals {
