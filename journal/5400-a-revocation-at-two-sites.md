@@ -17,6 +17,8 @@ the revocation reached the other site late (bug 5410), and when the role was `wr
 A sync asks both grids for their twins and revocations, once in a run that looks at any domain. A `read` or `copy` token is
 now told of the twins in its domain for that.
 
+From level 13 on, the sync also carries the time of the revocation, so that the standby disowns the twin's own versions as of then.
+
 Such copies are left waiting, and are not disowned. So `token resume`, after a thief has revoked every token, undoes it all.
 
 ## The cost

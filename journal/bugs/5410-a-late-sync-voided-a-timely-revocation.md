@@ -10,5 +10,7 @@ passed its probation, though it had revoked that very client.
 **Fix.** No run vouches for a copy while either grid has stopped its writer or that writer's twin
 (`client/sync/writers.rs`). See journal 5400.
 
+At level 13 the sync also carries the time (`a_revocation_counts_at_the_standby_from_when_it_was_made`).
+
 **Test.**
 `r25_the_first_site_vouches_for_nothing_that_a_revoked_clients_twin_has_written_though_the_standby_has_not_heard`.

@@ -237,6 +237,7 @@ impl AdminCommand {
     pub fn level(&self) -> Level {
         match self {
             Self::Unused => Level(u8::MAX),
+            Self::Sites(command) => command.level(),
             _ => Level::FIRST,
         }
     }
@@ -253,9 +254,7 @@ impl AdminCommand {
             Self::FreeOrphans => Some(Setting::FreeOrphans),
             Self::DismissLostJobs => Some(Setting::DismissLostJobs),
             Self::RaiseLevel { level } => Some(Setting::Level { level }),
-            Self::Sites(it @ (crate::SiteCommand::Suspend { .. } | crate::SiteCommand::SetDomains(_))) => {
-                Some(Setting::Sites(it))
-            }
+            Self::Sites(command) if command.needs_a_ticket() => Some(Setting::Sites(command)),
             Self::Set { setting, .. } => Some(setting),
             _ => None,
         }
@@ -327,6 +326,7 @@ pub enum AdminReply {
     Sites(crate::Sites),
     Fingerprints(BTreeMap<Domain, u64>),
     JobRecords(Vec<crate::JobRecord>),
+    Ties(crate::Ties),
 }
 
 /// The result of [`AdminCommand::Preview`].
@@ -364,7 +364,7 @@ impl AdminReply {
             Self::Jobs(_) | Self::Steps(_) | Self::HasSealed(_) | Self::Expectations(_) | Self::Merged(_) => true,
             Self::Leaders(_) | Self::Upgrade(_) => true,
             Self::Level(level) => status.supernodes.iter().all(|supernode| supernode.level >= Some(*level)),
-            Self::Sites(_) | Self::Fingerprints(_) | Self::JobRecords(_) => true,
+            Self::Sites(_) | Self::Ties(_) | Self::Fingerprints(_) | Self::JobRecords(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             // A gateway that finds no quorum for some supernode may have an old map, in which the node holds nothing.

@@ -93,6 +93,7 @@ impl Act {
             Self::Ordered(AdminCommand::Sites(crate::SiteCommand::SetDomains(all))) => {
                 all.iter().any(|it| it.0 == domain)
             }
+            Self::Ordered(AdminCommand::Sites(crate::SiteCommand::Follow(following))) => following.domain == domain,
             _ => self.domain() == Some(domain),
         }
     }

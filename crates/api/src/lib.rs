@@ -60,7 +60,7 @@ pub use root::{
     MAX_METADATA_BYTES, RESERVED_KEYS, Root, Shelf, Version, is_under, rfc3339,
 };
 pub use series::Series;
-pub use sites::{InStep, JobRecord, SiteCommand, Sites, SyncMark, Twin, TwinKey};
+pub use sites::{Following, InStep, JobRecord, SiteCommand, Sites, SyncMark, Ties, Twin, TwinKey};
 pub use status::{
     ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
     SupernodeStatus, Ungoverned, Usage,

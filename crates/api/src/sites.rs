@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridvault_block::{Address, Domain, Salt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Backup, DomainChange, Error, Facts, Key, Result, Role, Root, Run, Serial, Token};
+use crate::{Backup, DomainChange, Error, Facts, Key, Level, Result, Role, Root, Run, Serial, Token};
 
 /// The audit log stores these, so a new variant goes at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,33 @@ pub enum SiteCommand {
     ListJobs,
     /// Add what another grid knows of such jobs.
     CopyJobs(Vec<JobRecord>),
+    /// State whose copy a domain is.
+    Follow(Following),
+    /// Refuse the writes of tokens that have twins, each as of a time that has passed. It needs a ticket.
+    SuspendSince(Vec<(Serial, u64)>),
+    /// The reply is [`Ties`].
+    ReadTies,
+}
+
+/// Says which domain of another grid a domain follows, and so takes its contract from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Following {
+    pub domain: Domain,
+    /// With this, the domain is made and named in the same step.
+    pub name: Option<String>,
+    /// The salt of the other domain, which tells its grid and its number there. `None` to follow none.
+    pub source: Option<Salt>,
+    /// What it has followed so far, so that a late copy of the command undoes nothing.
+    pub was: Option<Salt>,
+}
+
+/// The reply to [`SiteCommand::ReadTies`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ties {
+    /// See [`Following::source`].
+    pub followed: BTreeMap<Domain, Salt>,
+    /// Since when each revoked or suspended token has been so.
+    pub stopped_ms: BTreeMap<Serial, u64>,
 }
 
 impl SiteCommand {
@@ -34,6 +61,18 @@ impl SiteCommand {
     pub const MAX_ITEMS: usize = 1000;
     /// The most domains in one command. The map carries its audit event for a while.
     pub const MAX_DOMAINS: usize = 64;
+
+    /// The first level that has the command.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Follow(_) | Self::SuspendSince(_) | Self::ReadTies => Level::THIRTEEN,
+            _ => Level::FIRST,
+        }
+    }
+
+    pub fn needs_a_ticket(&self) -> bool {
+        matches!(self, Self::Suspend { .. } | Self::SuspendSince(_) | Self::SetDomains(_))
+    }
 }
 
 /// A token of another grid.

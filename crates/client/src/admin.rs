@@ -125,6 +125,7 @@ fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         | AdminReply::HasSealed(_)
         | AdminReply::Leaders(_)
         | AdminReply::Sites(_)
+        | AdminReply::Ties(_)
         | AdminReply::Fingerprints(_)
         | AdminReply::JobRecords(_)
         | AdminReply::Expectations(_)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join};
 use gridvault_api::{
-    AdminCommand, AdminReply, Issued, Key, Retention, Root, Serial, Series, SiteCommand, Sites, TwinKey,
+    AdminCommand, AdminReply, Issued, Key, Retention, Root, Serial, Series, SiteCommand, Sites, Ties, TwinKey,
 };
 use gridvault_block::{Domain, Salt};
 
@@ -53,6 +53,16 @@ impl Client {
         match self.execute(AdminCommand::Sites(SiteCommand::Read)).await? {
             AdminReply::Sites(sites) => Ok(sites),
             _ => Err(invalid("the grid did not tell of other sites")),
+        }
+    }
+
+    /// `None` from a grid that is below level 13, and so stores none.
+    pub async fn ties(&self) -> Result<Option<Ties>> {
+        match self.execute(AdminCommand::Sites(SiteCommand::ReadTies)).await {
+            Ok(AdminReply::Ties(ties)) => Ok(Some(ties)),
+            Ok(_) => Err(invalid("the grid did not tell of its ties to other sites")),
+            Err(crate::Error::Refused(gridvault_api::Error::Invalid(_))) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 

@@ -271,6 +271,13 @@ fn apply_command(
             serials.iter().for_each(|serial| Arc::make_mut(&mut map.access).suspend(*serial, *is_suspended, time_ms));
             AdminReply::Done
         }
+        AdminCommand::Sites(SiteCommand::SuspendSince(twins)) => {
+            let time_ms = ClockReading::of_grid(watch.reports.values()).map_or(now_ms, ClockReading::earliest_ms);
+            twins.iter().for_each(|&(serial, since_ms)| {
+                Arc::make_mut(&mut map.access).suspend_since(serial, since_ms.min(time_ms))
+            });
+            AdminReply::Done
+        }
         AdminCommand::Sites(SiteCommand::SetDomains(domains)) => {
             domains.iter().try_for_each(|(domain, changes)| map.change_domain(*domain, changes))?;
             AdminReply::Done

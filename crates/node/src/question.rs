@@ -9,7 +9,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Request,
     access::{ReadDomains, ReadTokens},
-    jobs::{KeptJobs, ReadFingerprints, ReadJobs, ReadSites},
+    jobs::{KeptJobs, ReadFingerprints, ReadFollowed, ReadJobs, ReadSites},
     leader::{List, LookUp, LookUpAndList},
 };
 
@@ -101,6 +101,16 @@ impl Question for ReadSites {
 
     fn answer(&self, roots: &Roots, _: &Tokens, _: &Access) -> Result<Self::Reply> {
         Ok(roots.jobs.sites.read(self.readable))
+    }
+}
+
+impl Question for ReadFollowed {
+    fn addressee(&self) -> Leader {
+        self.leader
+    }
+
+    fn answer(&self, roots: &Roots, _: &Tokens, _: &Access) -> Result<Self::Reply> {
+        Ok(roots.jobs.sites.followed.clone().into_iter().collect())
     }
 }
 

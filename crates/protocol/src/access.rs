@@ -66,10 +66,19 @@ impl Access {
 
     pub fn suspend(&mut self, serial: Serial, is_suspended: bool, time_ms: u64) {
         if is_suspended && !self.revoked.contains(&serial) {
-            self.suspended_ms.entry(serial).or_insert(time_ms);
+            self.suspended_ms
+                .entry(serial)
+                .and_modify(|since_ms| *since_ms = time_ms.min(*since_ms))
+                .or_insert(time_ms);
         } else {
             self.suspended_ms.remove(&serial);
         }
+    }
+
+    /// The token's twin was revoked at this time, which counts even if the token itself has been revoked since.
+    pub fn suspend_since(&mut self, serial: Serial, time_ms: u64) {
+        self.suspend(serial, true, time_ms);
+        self.revoked_ms.entry(serial).and_modify(|since_ms| *since_ms = time_ms.min(*since_ms));
     }
 
     /// Whether the version was on probation when its token was revoked or suspended.

@@ -204,6 +204,7 @@ impl Record {
     /// The level that a log must have taken before it may have this record.
     pub fn level(&self) -> Level {
         match self {
+            Self::Job { change, .. } => change.level(),
             Self::AuditEvents(events) => events.iter().map(AuditEvent::level).max().unwrap_or_default(),
             _ => Level::FIRST,
         }

@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::{AuditEvent, DomainFigures, Expectation, Grant, LastNight, ListRequest, Listing, Serial, Sites};
-use gridvault_block::Domain;
+use gridvault_api::{
+    AuditEvent, DomainFigures, Expectation, Grant, LastNight, Level, ListRequest, Listing, Serial, Sites,
+};
+use gridvault_block::{Domain, Salt};
 use gridvault_protocol::{
     map::Leader,
     state::{JobChange, JobPart},
@@ -23,6 +25,8 @@ requests! {
     221: AtPeer<ReadSites> => Sites, on Ask;
     222: ReadFingerprints => Vec<(Domain, u64)>, on Ask;
     223: AtPeer<ReadFingerprints> => Vec<(Domain, u64)>, on Ask;
+    224: ReadFollowed => Vec<(Domain, Salt)>, on Ask, since Level::THIRTEEN;
+    225: AtPeer<ReadFollowed> => Vec<(Domain, Salt)>, on Ask, since Level::THIRTEEN;
 }
 
 /// It is sent to the leader of the change's home.
@@ -53,6 +57,12 @@ pub struct KeptJobs {
 pub struct ReadSites {
     pub leader: Leader,
     pub readable: Domain,
+}
+
+/// Asks the leader of the supernode that stores the tokens for [`gridvault_api::Ties::followed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFollowed {
+    pub leader: Leader,
 }
 
 /// Asks any leader for its part of [`gridvault_api::SiteCommand::ListFingerprints`].

@@ -318,6 +318,7 @@ fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
         | AdminReply::Leaders(_)
         | AdminReply::Upgrade(_)
         | AdminReply::Sites(_)
+        | AdminReply::Ties(_)
         | AdminReply::Fingerprints(_)
         | AdminReply::JobRecords(_)
         | AdminReply::Expectations(_)

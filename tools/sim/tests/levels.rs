@@ -58,6 +58,28 @@ fn r26_the_new_release_writes_only_the_old_level_and_so_can_be_rolled_back() {
     assert_eq!((grid.restore_all(), tokens(&grid)), (Ok(2), before));
 }
 
+/// It makes a record of level 13.
+fn follow() -> AdminCommand {
+    let (domain, source) = (gridvault_block::Domain(77), Some(gridvault_block::Salt([7; 16])));
+    let following = gridvault_api::Following { domain, name: Some("copies".into()), source, was: None };
+    AdminCommand::Sites(gridvault_api::SiteCommand::Follow(following))
+}
+
+#[test]
+fn r26_a_domain_follows_another_only_from_level_13_on_and_then_for_good() {
+    let grid = rolled_forward(9, Shape::default());
+    assert!(grid.try_execute(follow()).unwrap_err().contains("upgrade --finish"));
+    grid.carry_out(FINISH);
+    grid.execute(follow());
+    grid.back_up("after", &grid.data(200_000));
+    grid.collect();
+    grid.blackout();
+    grid.settle();
+    let read = AdminCommand::Sites(gridvault_api::SiteCommand::ReadTies);
+    let ties = grid.call(&grid.peers()[0], async |gateway| gateway.execute(read).await);
+    assert!(matches!(&ties, Ok(AdminReply::Ties(ties)) if ties.followed.len() == 1), "{ties:?}");
+}
+
 #[test]
 fn r26_the_level_stays_while_any_daemon_is_old_or_silent_and_those_are_named() {
     let grid = rolled_forward(2, Shape { coordinators: 3, ..Shape::default() });
@@ -109,6 +131,7 @@ fn r26_no_log_takes_the_level_before_all_its_disks_bear_it() {
     drop(grid.call(&peers[0], async |gateway| gateway.execute_with_ticket(FINISH).await).unwrap());
     grid.back_up("meanwhile", &grid.data(5000));
     grid.wait(SOME_SECONDS);
+    assert!(grid.call(&peers[0], async |gateway| gateway.execute(follow()).await).is_err());
     assert_eq!(levels_on(&grid, &peers[5]), [Some(Level::OLDEST); 3]);
     assert_eq!(levels_on(&grid, &peers[0]), [Level::NEWEST, Level::NEWEST, Level::OLDEST].map(Some));
 

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::try_join;
+use futures::future::try_join4;
 use gridvault_api::{self as api, Root, Serial, Sites};
 use tokio::time::timeout;
 
@@ -32,21 +32,26 @@ impl Client {
                 sites => sites.transpose(),
             }
         };
-        let (info, (here, there)) = try_join(self.grid_info(), try_join(here, sites_of(target))).await?;
+        let (from, to, here, there) = try_join4(self.grid_info(), target.grid_info(), here, sites_of(target)).await?;
         // A source that cannot tell of its revocations ends no probation.
         let heard_ms = if here.is_some() { heard_ms } else { 0 };
-        Ok(Writers::new(heard_ms, info.grid, &here.unwrap_or_default(), &there))
+        Ok(Writers::new(heard_ms, (from.grid, &here.unwrap_or_default()), (to.grid, &there)))
     }
 }
 
 impl Writers {
-    fn new(heard_ms: u64, source_grid: u64, source: &Sites, target: &Sites) -> Self {
-        let by_source = source.twins.keys().map(|serial| (*serial, source.has_stopped(*serial)));
-        let of_source = target.twins.iter().filter(|(_, twin)| twin.grid == source_grid);
-        let by_target = of_source.map(|(serial, twin)| (twin.serial, target.has_stopped(*serial)));
+    fn new(heard_ms: u64, (from, source): (u64, &Sites), (to, target): (u64, &Sites)) -> Self {
+        // Either grid may have forgotten a pair, with a revoked token's record.
+        let by_source = source.twins.iter().map(|(own, twin)| (*own, (twin.grid == to).then_some(twin.serial)));
+        let by_target = target
+            .twins
+            .iter()
+            .filter(|(_, twin)| twin.grid == from)
+            .map(|(theirs, twin)| (twin.serial, Some(*theirs)));
         let mut is_stopped = BTreeMap::new();
-        for (serial, is_stopped_there) in by_source.chain(by_target) {
-            *is_stopped.entry(serial).or_default() |= is_stopped_there;
+        for (own, theirs) in by_source.chain(by_target) {
+            *is_stopped.entry(own).or_default() |=
+                source.has_stopped(own) || theirs.is_some_and(|it| target.has_stopped(it));
         }
         Self { heard_ms, is_stopped }
     }

@@ -119,6 +119,14 @@ fn describe(act: &Act) -> String {
             let verb = if *is_suspended { "stopped" } else { "resumed" };
             format!("{verb} the writes of the tokens with the serial numbers {}", json!(serials))
         }
+        Act::Ordered(AdminCommand::Sites(SiteCommand::SuspendSince(twins))) => {
+            let each = twins.iter().map(|(serial, since_ms)| format!("{} as of {}", serial.0, rfc3339(*since_ms)));
+            format!("stopped the writes of the tokens with the serial numbers {}", Vec::from_iter(each).join(", "))
+        }
+        Act::Ordered(AdminCommand::Sites(SiteCommand::Follow(following))) => {
+            let source = if following.source.is_some() { "a domain of another site" } else { "no other" };
+            format!("chose that domain {} takes the contract of {source}", following.domain.0)
+        }
         Act::Ordered(AdminCommand::Sites(SiteCommand::SetDomains(domains))) => {
             let chosen = domains.iter().map(|(domain, changes)| {
                 let changes = Vec::from_iter(changes.iter().map(super::domain::describe));

@@ -2,6 +2,7 @@
 
 use std::{fs, thread};
 
+use gridvault_api::{AdminApi, AdminCommand, AdminReply, SiteCommand};
 use serde_json::Value;
 
 use crate::{
@@ -43,6 +44,59 @@ fn a_new_tenant_keeps_its_contract_whichever_way_the_settings_are_synced() {
     let said = first.run(SETTINGS).stderr;
     assert!(!said.contains("--accept"), "{said}");
     assert_eq!(contract(&second, "own"), agreed);
+}
+
+#[test]
+fn a_tenant_without_twins_keeps_following_after_a_sync_back() {
+    let (first, second) = two_grids();
+    sh(
+        &first,
+        "gridvault token create db --role write --domain acme >db.toml; gridvault --config db.toml put db -- echo x",
+    );
+    first.run("domain set acme --keep-last 2").succeeds();
+    first.run(&format!("{SETTINGS} --accept {}", waiting(&first, SETTINGS))).succeeds();
+    second.run("put db --domain acme -- echo y").succeeds();
+    first.run("domain set acme --keep-last 100").succeeds();
+    let agreed = contract(&first, "acme");
+    first.run(&format!("{SYNC_BACK} --settings")).succeeds();
+    first.run(SETTINGS).succeeds();
+    assert_eq!([&first, &second].map(|grid| contract(grid, "acme")), [agreed.clone(), agreed]);
+}
+
+#[test]
+fn a_domain_that_no_sync_has_made_follows_once_that_is_accepted_and_never_both_ways() {
+    let (first, second) = two_grids();
+    sh(&first, &format!("gridvault put db -- echo x; gridvault sync --to second.toml; gridvault {SYNC_BACK}"));
+    first.run("domain set default --quota 1GiB").succeeds();
+    let back = format!("{SYNC_BACK} --settings");
+    for sync in [SETTINGS, &back] {
+        let said = first.run(sync).exits(1).stderr;
+        assert!(said.contains("--domain") && !said.contains("--accept"), "{said}");
+    }
+    let one = format!("{SETTINGS} --domain default");
+    first.run(&format!("{one} --accept {}", waiting(&first, &one))).succeeds();
+    first.run("domain set default --quota 2GiB").succeeds();
+    first.run(&back).succeeds();
+    first.run(SETTINGS).succeeds();
+    assert_eq!([&first, &second].map(|grid| contract(grid, "default")[0].as_u64()), [Some(2 << 30); 2]);
+}
+
+#[test]
+fn a_revocation_counts_at_the_standby_from_when_it_was_made() {
+    let (first, second) = two_grids();
+    add_client(&first, "db", "append", "acme");
+    first.run("token revoke db").succeeds();
+    // The standby has heard by hand, and later.
+    second.run("token revoke db").succeeds();
+    first.run(SETTINGS).succeeds();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let [here, there] = [&first, &second].map(|grid| {
+        let reply =
+            runtime.block_on(async { grid.gateway().execute(AdminCommand::Sites(SiteCommand::ReadTies)).await });
+        let Ok(AdminReply::Ties(ties)) = reply else { panic!("{reply:?}") };
+        Vec::from_iter(ties.stopped_ms.into_values())
+    });
+    assert!(there.len() == 1 && there <= here, "{here:?} {there:?}");
 }
 
 #[test]

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, future::try_join3, stream};
 use gridvault_api::{
-    AdminCommand, AdminReply, DomainChange, Error, Issued, JobRecord, JobReport, MAX_KEY_BYTES, Result, Role, Serial,
-    Setting, SiteCommand, Sites, SyncMark, Twin,
+    AdminCommand, AdminReply, DomainChange, Error, Following, Grant, Issued, JobRecord, JobReport, MAX_KEY_BYTES,
+    NewToken, Result, Role, Serial, Setting, SiteCommand, Sites, SyncMark, Ties, Twin,
 };
 use gridvault_block::Domain;
 use gridvault_protocol::{
     last_night::records_of,
     state::{ADMIN_ADDRESS, JobChange, JobPart, SiteChange},
 };
-use gridvault_wire::jobs::{ReadFingerprints, ReadSites};
+use gridvault_wire::jobs::{ReadFingerprints, ReadFollowed, ReadSites};
 
 use super::{admin_commands::AdminCommands, in_force::Needed, leaderless::Asker, successors::stop_displacements};
 
@@ -27,7 +27,9 @@ impl AdminCommands<'_> {
             SiteCommand::ListFingerprints => self.fingerprints().await.map(AdminReply::Fingerprints),
             SiteCommand::ListJobs => self.jobs_of_twins().await.map(AdminReply::JobRecords),
             SiteCommand::CopyJobs(records) => self.copy_jobs(records).await,
-            SiteCommand::Suspend { .. } | SiteCommand::SetDomains(_) => {
+            SiteCommand::Follow(following) => self.follow(following).await,
+            SiteCommand::ReadTies => self.ties().await.map(AdminReply::Ties),
+            SiteCommand::Suspend { .. } | SiteCommand::SuspendSince(_) | SiteCommand::SetDomains(_) => {
                 Err(Error::Invalid("this command needs a ticket; send it in a `set`".into()))
             }
         }
@@ -43,6 +45,12 @@ impl AdminCommands<'_> {
             SiteCommand::Suspend { serials, .. } => {
                 at_most(SiteCommand::MAX_ITEMS, serials)?;
                 self.require_twins(serials.iter().copied()).await.map(|()| Vec::new())?
+            }
+            SiteCommand::SuspendSince(twins) => {
+                at_most(SiteCommand::MAX_ITEMS, twins)?;
+                self.require_twins(Vec::from_iter(twins.iter().map(|it| it.0)).into_iter())
+                    .await
+                    .map(|()| Vec::new())?
             }
             _ => return Err(Error::Invalid("this command takes no ticket".into())),
         };
@@ -66,6 +74,35 @@ impl AdminCommands<'_> {
         Twin::check(token.grant.role)?;
         let audit_event = self.audit_event(AdminCommand::Sites(SiteCommand::Pair { name, serial, twin })).await?;
         self.change_job(JobChange::Site(SiteChange::Pair(serial, twin)), Some(audit_event)).await
+    }
+
+    /// Only a domain that has a name, or gets one, follows another. So the table cannot outgrow that of the names.
+    async fn follow(&self, following: Following) -> Result<AdminReply> {
+        let (number, access) = (following.domain, self.router.newest_map().await?.access.clone());
+        let command = match following.name.clone() {
+            Some(domain) => {
+                NewToken::check_name(&domain)?;
+                Grant::clone(self.grant).within(number)?;
+                if access.removed.contains(&number) {
+                    return Err(Error::Invalid("a removed domain has had that number".into()));
+                }
+                AdminCommand::NameDomain { domain, number }
+            }
+            None if self.domains().await?.values().any(|info| info.number == number) => {
+                AdminCommand::Sites(SiteCommand::Follow(following.clone()))
+            }
+            None => return Err(Error::NotFound(format!("no domain has the number {}", number.0))),
+        };
+        self.change_job(JobChange::Site(SiteChange::Follow(following)), Some(self.audit_event(command).await?)).await
+    }
+
+    async fn ties(&self) -> Result<Ties> {
+        let followed =
+            Asker::new(self.router, self.grant).ask_about(ADMIN_ADDRESS, |leader| ReadFollowed { leader }).await?;
+        let map = self.router.map.current()?;
+        let stopped_ms =
+            map.access.suspended_ms.iter().chain(&map.access.revoked_ms).map(|(serial, ms)| (*serial, *ms));
+        Ok(Ties { followed: followed.into_iter().collect(), stopped_ms: stopped_ms.collect() })
     }
 
     pub async fn sites(&self) -> Result<Sites> {

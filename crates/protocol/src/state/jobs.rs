@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Facts, JobRecord, Key, Result, Root, Run, Serial};
+use gridvault_api::{Backup, Error, Expectation, Facts, JobRecord, Key, Level, Result, Root, Run, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,11 @@ impl JobChange {
     /// About what it takes in a map.
     pub fn bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).unwrap_or(0)
+    }
+
+    /// The level that a log must have taken before it may have this change.
+    pub fn level(&self) -> Level {
+        if let Self::Site(SiteChange::Follow(_)) = self { Level::THIRTEEN } else { Level::FIRST }
     }
 
     /// The address whose supernode takes the change.

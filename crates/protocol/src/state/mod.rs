@@ -155,7 +155,7 @@ impl State {
             Record::Root11(old) => return old.replay(self),
             Record::Root10(old) => return old.replay(self),
             Record::UntypedRoot(old) => return old.replay(self),
-            Record::Job { change, time_ms, audit_event } => match self.roots.jobs.change(change, *time_ms) {
+            Record::Job { change, time_ms, audit_event } => match self.change_jobs(change, *time_ms) {
                 Ok(true) => audit_event.iter().for_each(|it| self.roots.audit_events.add(*it.clone())),
                 Ok(false) => {}
                 Err(error) => return Outcome::Refused(error),

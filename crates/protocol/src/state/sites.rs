@@ -1,22 +1,27 @@
-//! What the supernode that keeps the tokens knows of other sites: twins, and the marks that syncs have left.
+//! What the supernode that keeps the tokens knows of other sites: twins, the domains that follow theirs, and the marks that syncs have left.
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Serial, SiteCommand, Sites, SyncMark, Twin};
-use gridvault_block::Domain;
+use gridvault_api::{Error, Following, Result, Serial, SiteCommand, Sites, SyncMark, Twin};
+use gridvault_block::{Domain, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+
+use super::{JobChange, State};
 
 /// A record of the log, and a row of a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SiteChange {
     Pair(Serial, Twin),
     Marks(Vec<SyncMark>),
+    Follow(Following),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SiteTable {
     pub(super) twins: OrdMap<Serial, Twin>,
+    /// See [`Following::source`].
+    pub followed: OrdMap<Domain, Salt>,
     /// By domain and source.
     marks: OrdMap<(Domain, [u8; 16]), SyncMark>,
 }
@@ -26,6 +31,10 @@ impl SiteTable {
     pub(super) fn change(&mut self, change: &SiteChange, now_ms: u64) {
         match change {
             SiteChange::Pair(token, twin) => _ = self.twins.insert(*token, *twin),
+            SiteChange::Follow(Following { domain, source: Some(source), .. }) => {
+                _ = self.followed.insert(*domain, *source)
+            }
+            SiteChange::Follow(Following { domain, .. }) => _ = self.followed.remove(domain),
             SiteChange::Marks(marks) => {
                 for mark in marks {
                     let (name, time_ms) = ((mark.domain, mark.source.0), mark.time_ms.min(now_ms));
@@ -37,7 +46,16 @@ impl SiteTable {
         }
     }
 
+    /// Refuses a change that somebody else's has overtaken. One that has been made may be made again.
+    pub(super) fn admits(&self, Following { domain, source, was, .. }: &Following) -> Result<()> {
+        match [source, was].contains(&&self.followed.get(domain).copied()) {
+            true => Ok(()),
+            false => Err(Error::Invalid("somebody else has just changed which domain this one follows".into())),
+        }
+    }
+
     pub(super) fn forget(&mut self, domains: &[Domain]) {
+        domains.iter().for_each(|domain| _ = self.followed.remove(domain));
         let gone = domains.iter().flat_map(|domain| self.marks_of(*domain)).map(|it| (it.domain, it.source.0));
         Vec::from_iter(gone).iter().for_each(|name| _ = self.marks.remove(name));
     }
@@ -48,7 +66,12 @@ impl SiteTable {
 
     pub(super) fn rows(&self) -> Vec<SiteChange> {
         let marks = Vec::from_iter(self.marks.values().copied());
-        self.pairs().chain(marks.chunks(SiteCommand::MAX_ITEMS / 10).map(|it| SiteChange::Marks(it.to_vec()))).collect()
+        let following = |(&domain, &source)| Following { domain, name: None, source: Some(source), was: None };
+        let followers = self.followed.iter().map(following).map(SiteChange::Follow);
+        self.pairs()
+            .chain(followers)
+            .chain(marks.chunks(SiteCommand::MAX_ITEMS / 10).map(|it| SiteChange::Marks(it.to_vec())))
+            .collect()
     }
 
     fn marks_of(&self, domain: Domain) -> impl Iterator<Item = &SyncMark> {
@@ -70,10 +93,20 @@ impl SiteTable {
     }
 }
 
+impl State {
+    /// A domain that follows another gets its name in the same step, so that no sync takes it for an original.
+    pub(super) fn change_jobs(&mut self, change: &JobChange, time_ms: u64) -> Result<bool> {
+        if let JobChange::Site(SiteChange::Follow(following)) = change {
+            self.roots.jobs.sites.admits(following)?;
+            following.name.iter().try_for_each(|name| self.tokens.name(name, following.domain))?;
+        }
+        self.roots.jobs.change(change, time_ms)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use gridvault_api::InStep;
-    use gridvault_block::Salt;
 
     use super::*;
 

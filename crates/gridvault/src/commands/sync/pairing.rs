@@ -16,12 +16,23 @@ pub struct Identity {
     pub number: Domain,
     /// Its own, and then those of the domains of which it may hold copies.
     pub salts: Vec<Salt>,
+    /// The salt of the domain whose copy it states that it is.
+    pub follows: Option<Salt>,
+}
+
+impl Identity {
+    /// A new copy follows its source before it has that salt.
+    fn known_by(&self) -> Vec<Salt> {
+        self.salts.iter().copied().chain(self.follows.filter(|salt| !self.salts.contains(salt))).collect()
+    }
 }
 
 /// The domains of one grid that a token sees.
 pub struct Domains {
     /// The salt from which the grid derives those of its domains.
     pub salt: Salt,
+    /// Whether the grid can store whose copy a domain is, and the token can ask.
+    pub has_followers: bool,
     all: Vec<Identity>,
     /// Places in `all`.
     by_name: BTreeMap<String, usize>,
@@ -41,14 +52,15 @@ pub enum Partner<'a> {
 
 impl Domains {
     pub fn new(salt: Salt, all: impl IntoIterator<Item = Identity>) -> Self {
-        let mut domains = Self { salt, all: Vec::new(), by_name: BTreeMap::new(), by_salt: BTreeSet::new() };
+        let mut domains =
+            Self { salt, has_followers: false, all: Vec::new(), by_name: BTreeMap::new(), by_salt: BTreeSet::new() };
         all.into_iter().for_each(|domain| domains.add(domain));
         domains
     }
 
     pub fn add(&mut self, domain: Identity) {
         self.by_name.extend(domain.name.clone().map(|name| (name, self.all.len())));
-        self.by_salt.extend(domain.salts.iter().map(|salt| (salt.0, self.all.len())));
+        self.by_salt.extend(domain.known_by().iter().map(|salt| (salt.0, self.all.len())));
         self.all.push(domain);
     }
 
@@ -72,7 +84,7 @@ impl Domains {
         let mut numbers = BTreeSet::from_iter(self.all.iter().map(|it| it.number));
         for &salt in other.all.iter().flat_map(|it| &it.salts[1..]) {
             if let Some(number) = self.salt.domain_with(salt).filter(|number| numbers.insert(*number)) {
-                self.add(Identity { name: None, number, salts: vec![salt] });
+                self.add(Identity { name: None, number, salts: vec![salt], follows: None });
             }
         }
     }
@@ -82,7 +94,7 @@ impl Domains {
         if let Some(holder) = self.having(&source.salts[..1]).first() {
             return Ok(Partner::Kin(holder));
         }
-        let kin = self.having(&source.salts);
+        let kin = self.having(&source.known_by());
         let own = Vec::from_iter(source.salts.iter().filter_map(|salt| self.salt.domain_with(*salt)));
         let are_default = name == DEFAULT_DOMAIN && source.number == Domain::SHARED;
         Ok(match (&kin[..], &own[..], self.named(name)) {
@@ -119,7 +131,7 @@ mod tests {
     /// The first of `salts` is its own.
     fn domain(name: &str, salts: &[(Salt, u32)]) -> Identity {
         let all = salts.iter().map(|(grid, number)| grid.of_domain(Domain(*number))).collect();
-        Identity { name: Some(name.into()), number: Domain(salts[0].1), salts: all }
+        Identity { name: Some(name.into()), number: Domain(salts[0].1), salts: all, follows: None }
     }
 
     #[test]

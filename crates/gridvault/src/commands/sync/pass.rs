@@ -78,7 +78,7 @@ impl Run<'_> {
             let copying = async {
                 let known =
                     before.as_ref().context("a supernode of the source is down, or a grid runs an earlier release")?;
-                settings::copy(ends, known, all, args).await
+                settings::copy(routes, known, all, args).await
             };
             match copying.await {
                 Ok((now_waiting, has_changed)) => {

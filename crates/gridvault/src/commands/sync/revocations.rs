@@ -2,11 +2,11 @@
 //!
 //! It needs only the supernodes that keep the tokens, and goes on beside a run, which may take hours.
 
-use std::{collections::BTreeSet, convert::Infallible};
+use std::{collections::BTreeMap, convert::Infallible};
 
 use anyhow::Context;
-use futures::future::try_join;
-use gridvault_api::{DEFAULT_DOMAIN, Issued, Serial, SiteCommand, Sites};
+use futures::future::try_join4;
+use gridvault_api::{DEFAULT_DOMAIN, Issued, Serial, SiteCommand};
 use tokio::time::sleep;
 
 use super::{
@@ -23,32 +23,40 @@ pub struct Revocations<'a> {
     pub args: &'a Args,
 }
 
-/// The target's tokens whose clients go first to the source, where they are revoked. Only the target says whose twin one is.
-fn of_twins(source_grid: u64, source: &Sites, target: &Sites) -> BTreeSet<Serial> {
-    let twins = target.twins.iter().filter(|(_, twin)| twin.grid == source_grid && twin.is_home);
-    twins.filter(|(_, twin)| source.revoked.contains(&twin.serial)).map(|(serial, _)| *serial).collect()
-}
-
 impl Revocations<'_> {
     pub async fn copy(&self) -> anyhow::Result<()> {
         if !self.args.settings {
             return Ok(());
         }
         let (source, target) = (&self.routes.source.client, &self.routes.target.client);
-        let both = source.unless_down(try_join(source.sites(), target.sites())).await?;
-        let (here, there) = both.context("a supernode of the source is down")??;
-        let mut due = of_twins(self.source_grid, &here, &there);
-        due.retain(|serial| !there.has_stopped(*serial));
+        let all = source.unless_down(try_join4(source.sites(), source.ties(), target.sites(), target.ties())).await?;
+        let (here, our_ties, there, their_ties) = all.context("a supernode of the source is down")??;
+        // Below level 13 a grid neither tells nor takes the time of a revocation, which then counts from now.
+        let ties = our_ties.zip(their_ties);
+        let mut due = BTreeMap::new();
+        // Only the target says whose twin a token is.
+        for (serial, twin) in there.twins.iter().filter(|(_, twin)| twin.grid == self.source_grid && twin.is_home) {
+            let times =
+                ties.as_ref().map(|(here, there)| (here.stopped_ms.get(&twin.serial), there.stopped_ms.get(serial)));
+            let (since_ms, known_ms) = times.unwrap_or_default();
+            let is_earlier = since_ms.zip(known_ms).is_some_and(|(since_ms, known_ms)| since_ms < known_ms);
+            if here.revoked.contains(&twin.serial) && (is_earlier || !there.has_stopped(*serial)) {
+                due.insert(*serial, since_ms.copied().unwrap_or(u64::MAX));
+            }
+        }
         if due.is_empty() {
             return Ok(());
         }
         let is_chosen = |domain| self.args.domain.is_none() || self.chosen.iter().any(|it| it.theirs.number == domain);
         let mut tokens = target.tokens().await?;
-        tokens.retain(|token| due.contains(&token.grant.serial) && is_chosen(token.grant.domain));
-        let serials = Vec::from_iter(tokens.iter().map(|token| token.grant.serial));
-        let suspend = |serials| SiteCommand::Suspend { serials, is_suspended: true };
-        batches::send(target, &serials, SiteCommand::MAX_ITEMS, suspend).await?;
-        for Issued { grant, domain, .. } in tokens {
+        tokens.retain(|token| due.contains_key(&token.grant.serial) && is_chosen(token.grant.domain));
+        let twins = Vec::from_iter(tokens.iter().map(|token| (token.grant.serial, due[&token.grant.serial])));
+        let suspend = |twins: Vec<(Serial, u64)>| match ties {
+            Some(_) => SiteCommand::SuspendSince(twins),
+            None => SiteCommand::Suspend { serials: twins.iter().map(|it| it.0).collect(), is_suspended: true },
+        };
+        batches::send(target, &twins, SiteCommand::MAX_ITEMS, suspend).await?;
+        for Issued { grant, domain, .. } in tokens.into_iter().filter(|it| !there.has_stopped(it.grant.serial)) {
             let change = format!("the token {} may only read, since its twin is revoked", grant.name);
             say(self.args, "setting", domain.as_deref().unwrap_or(DEFAULT_DOMAIN), &change, None);
         }

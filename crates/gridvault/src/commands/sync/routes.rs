@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream};
-use gridvault_api::{AdminCommand, DomainChange, DomainInfo, Error, GridInfo, ListRequest, Role, SyncMark};
+use gridvault_api::{
+    AdminCommand, DomainChange, DomainInfo, Error, Following, GridInfo, ListRequest, Role, SiteCommand, SyncMark, Ties,
+};
 use gridvault_block::{Domain, Salt};
 use gridvault_client::{Client, Sealing};
 use gridvault_grpc::{ClientConfig, ClientCredentials, Traffic};
@@ -60,31 +62,49 @@ impl End {
     }
 
     /// What the token sees. Any but an administrator's has one domain, whether or not that is `listed`.
-    fn domains(&self, info: &GridInfo, listed: BTreeMap<String, DomainInfo>) -> Domains {
+    fn domains(&self, info: &GridInfo, listed: BTreeMap<String, DomainInfo>, ties: Option<Ties>) -> Domains {
         let salt = info.salt_of_grid();
         let identity = |(name, DomainInfo { number, settings, .. })| Identity {
             name: Some(name),
             number,
             salts: [vec![salt.of_domain(number)], settings.other_salts].concat(),
+            follows: ties.as_ref().and_then(|ties| ties.followed.get(&number).copied()),
         };
         let all: Vec<_> = match self.is_admin() {
             true => listed.into_iter().map(identity).collect(),
             false => {
-                vec![Identity { name: listed.into_keys().next(), number: info.domain, salts: info.salts().collect() }]
+                vec![Identity {
+                    name: listed.into_keys().next(),
+                    number: info.domain,
+                    salts: info.salts().collect(),
+                    follows: None,
+                }]
             }
         };
-        Domains::new(salt, all)
+        let mut domains = Domains::new(salt, all);
+        domains.has_followers = ties.is_some();
+        domains
     }
 
     async fn list(&self) -> anyhow::Result<Domains> {
-        Ok(self.domains(&self.client.grid_info().await?, domain::list(&self.client).await?))
+        Ok(self.domains(&self.client.grid_info().await?, domain::list(&self.client).await?, self.ties().await?))
     }
 
-    /// Makes an empty domain. Its number is drawn as the grid would draw it.
-    async fn create_domain(&self, name: &str, salt_of_grid: Salt) -> anyhow::Result<Identity> {
-        let number = Domain(rand::random::<u32>() >> 4);
-        self.client.execute(AdminCommand::NameDomain { domain: name.into(), number }).await?;
-        Ok(Identity { name: Some(name.into()), number, salts: vec![salt_of_grid.of_domain(number)] })
+    /// Ask after the domains, so that none of those lacks what it was made with.
+    async fn ties(&self) -> gridvault_client::Result<Option<Ties>> {
+        if self.is_admin() { self.client.ties().await } else { Ok(None) }
+    }
+
+    /// Makes an empty domain among `all`, which follows `source`. Its number is drawn as the grid would draw it.
+    async fn create_domain(&self, name: &str, source: &Identity, all: &Domains) -> anyhow::Result<Identity> {
+        let (number, follows) = (Domain(rand::random::<u32>() >> 4), all.has_followers.then_some(source.salts[0]));
+        let following = Following { domain: number, name: Some(name.into()), source: follows, was: None };
+        let command = match all.has_followers {
+            true => AdminCommand::Sites(SiteCommand::Follow(following)),
+            false => AdminCommand::NameDomain { domain: name.into(), number },
+        };
+        self.client.execute(command).await?;
+        Ok(Identity { name: Some(name.into()), number, salts: vec![all.salt.of_domain(number)], follows })
     }
 }
 
@@ -96,7 +116,16 @@ pub async fn domain_for_copies(
     name: &str,
 ) -> anyhow::Result<String> {
     let (source, target, domain) = (End::new(grid, home)?, End::new(grid, standby)?, Some(name.into()));
-    let mut routes = Routes { grid, source, target, domain, follows: false, sealing: None, known: BTreeSet::new() };
+    let mut routes = Routes {
+        grid,
+        source,
+        target,
+        domain,
+        follows: false,
+        sealing: None,
+        known: BTreeSet::new(),
+        has_followers: false,
+    };
     let route = routes.refresh().await?.1.into_iter().next().context("the domain has been removed")??;
     ensure!(
         route.theirs.salts[1..].iter().all(|salt| route.own.salts.contains(salt)),
@@ -118,6 +147,8 @@ pub struct Routes<'a> {
     sealing: Option<Sealing>,
     /// The pairs of domains that have been routed before.
     known: BTreeSet<[Domain; 2]>,
+    /// Whether the target can store whose copy a domain is.
+    pub has_followers: bool,
 }
 
 /// From one domain of the source to its partner.
@@ -168,6 +199,7 @@ impl<'a> Routes<'a> {
             follows: args.follow,
             sealing,
             known: BTreeSet::new(),
+            has_followers: false,
         })
     }
 
@@ -200,7 +232,10 @@ impl<'a> Routes<'a> {
                 .await?;
         ensure!(here.grid != there.grid, "the source and the target are the same grid");
         let are_names_known = listed.is_some();
-        let (mut from, mut to) = (source.domains(&here, listed.unwrap_or_default()), target.domains(&there, theirs));
+        let at_source = async { if are_names_known { source.ties().await } else { Ok(None) } };
+        let (our_ties, their_ties) = try_join(at_source, target.ties()).await?;
+        let (mut from, mut to) =
+            (source.domains(&here, listed.unwrap_or_default(), our_ties), target.domains(&there, theirs, their_ties));
         if source.is_admin() {
             from.add_those_copied_to(&to);
         }
@@ -223,6 +258,7 @@ impl<'a> Routes<'a> {
             Vec::from_iter((may_miss_some && !are_names_known).then(|| {
                 Err(anyhow!("the source cannot list its domains, so those that were never copied are left out"))
             }));
+        self.has_followers = to.has_followers;
         let made = self.create_missing(&chosen, &mut to).await;
         for (name, own) in chosen {
             let shown = name.clone().unwrap_or_else(|| format!("#{}", own.number.0));
@@ -244,10 +280,11 @@ impl<'a> Routes<'a> {
     async fn create_missing(&self, chosen: &[(Option<String>, Identity)], to: &mut Domains) -> BTreeSet<Domain> {
         let is_missing = |own: &Identity, name: &str| matches!(to.partner_of(own, name), Ok(Partner::Missing));
         let missing = chosen.iter().filter(|_| self.source.is_admin() && self.target.is_admin());
-        let missing = missing.filter_map(|(_, own)| own.name.as_deref().filter(|name| is_missing(own, name)));
+        let missing =
+            missing.filter_map(|(_, own)| Some((own.name.as_deref().filter(|name| is_missing(own, name))?, own)));
         let has_failed = Cell::new(false);
         let making = stream::iter(missing.take_while(|_| !has_failed.get()))
-            .map(|name| self.target.create_domain(name, to.salt).inspect_err(|_| has_failed.set(true)));
+            .map(|(name, own)| self.target.create_domain(name, own, to).inspect_err(|_| has_failed.set(true)));
         let made = making.buffer_unordered(NAMES_AT_ONCE).collect::<Vec<_>>().await;
         let numbers = made.iter().flatten().map(|domain| domain.number).collect();
         made.into_iter().flatten().for_each(|domain| to.add(domain));
@@ -334,7 +371,7 @@ impl<'a> Routes<'a> {
                 bail!("the target has no domain named {name:?}; `gridvault token create --domain` there makes one")
             }
             Partner::Missing => {
-                if let Err(refusal) = self.target.create_domain(name, to.salt).await {
+                if let Err(refusal) = self.target.create_domain(name, own, to).await {
                     // Another sync, or a `token create`, may have made it first.
                     *to = self.target.list().await?;
                     return match to.named(name) {

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use gridvault_api::{AdminCommand, AdminReply, DomainChange, Expectation, Grant, Serial, SiteCommand, VersionId};
+use gridvault_api::{
+    AdminCommand, AdminReply, DomainChange, Expectation, Following, Grant, Serial, SiteCommand, VersionId,
+};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use serde_json::json;
@@ -17,7 +19,8 @@ use super::{
     contracts::{self, Changes},
     lead::{self, Lead},
     marks::Before,
-    routes::Route,
+    pairing::Identity,
+    routes::{Route, Routes},
 };
 use crate::commands::{
     console::{count, note, print},
@@ -34,6 +37,8 @@ pub struct Waiting {
     lines: Vec<(String, String)>,
     changes: Vec<(Domain, Vec<DomainChange>)>,
     revocations: Vec<(String, Serial)>,
+    /// For the source, and for the target.
+    followings: [Vec<Following>; 2],
     /// The domains whose contracts differ, and of which no ID covers any change. See [`Lead::Doubtful`].
     undecided: Vec<String>,
     /// The ID of `--accept`, if it is not that of these changes.
@@ -48,8 +53,16 @@ impl Waiting {
         self.lines.len() + self.undecided.len()
     }
 
+    /// Offers that the target's domain follows the source's, which must then not follow it in turn.
+    fn follow(&mut self, Route { name, partner, own, theirs, .. }: &Route) {
+        let of = |it: &Identity, source| Following { domain: it.number, name: None, source, was: it.follows };
+        self.followings[0].extend((own.follows == Some(theirs.salts[0])).then(|| of(own, None)));
+        self.followings[1].push(of(theirs, Some(own.salts[0])));
+        self.lines.push((partner.clone(), format!("the contract of the source's domain {name}, from now on")));
+    }
+
     fn id(&self) -> String {
-        let all = json!([self.changes, self.revocations]).to_string();
+        let all = json!([self.changes, self.revocations, self.followings]).to_string();
         VersionId::from_parts("gridvault waiting settings", &[all.as_bytes()]).to_string()
     }
 
@@ -90,12 +103,12 @@ pub fn say(args: &Args, action: &str, domain: &str, change: &str, id: Option<&st
 
 /// Returns what waits, and whether the target has changed.
 pub async fn copy(
-    [source, target]: [&Client; 2],
+    ends: &Routes<'_>,
     before: &Before,
     routes: &[Route],
     args: &Args,
 ) -> anyhow::Result<(Waiting, bool)> {
-    let mut waiting = Waiting::default();
+    let (source, target, mut waiting) = (&ends.source.client, &ends.target.client, Waiting::default());
     let names = BTreeMap::from_iter(routes.iter().map(|route| (route.theirs.number, route.partner.as_str())));
     let (mut at_once, mut done, mut shared) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (route, lead) in lead::of_each(before, routes) {
@@ -116,7 +129,12 @@ pub async fn copy(
                 waiting.undecided.push(name.clone());
                 continue;
             }
-            _ => changes.waiting.splice(..0, std::mem::take(&mut changes.at_once)).for_each(drop),
+            _ => {
+                changes.waiting.splice(..0, std::mem::take(&mut changes.at_once)).for_each(drop);
+                if ends.has_followers {
+                    waiting.follow(route);
+                }
+            }
         }
         done.extend(changes.at_once.iter().map(|change| (name.clone(), describe(change))));
         waiting.lines.extend(changes.waiting.iter().map(|change| (name.clone(), describe(change))));
@@ -155,6 +173,11 @@ pub async fn copy(
                 serial: Some(*serial),
             };
             execute_all(target, waiting.revocations.iter().map(revoke).collect()).await?;
+            // Last, so that a run which fails midway leaves no domain to follow what nobody has accepted.
+            for (client, followings) in [source, target].into_iter().zip(std::mem::take(&mut waiting.followings)) {
+                let follow = |following| AdminCommand::Sites(SiteCommand::Follow(following));
+                execute_all(client, followings.into_iter().map(follow).collect()).await?;
+            }
             done.append(&mut waiting.lines);
             waiting = Waiting { undecided: waiting.undecided, ..Waiting::default() };
         } else {
