@@ -47,11 +47,12 @@ impl Commit<'_> {
                     ..Retention::of(receipt)
                 };
                 let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(self.upload));
-                Change { blocks, ..self.backup.sign(key, retention).into() }
+                Change { blocks, only_if: options.only_if, ..self.backup.sign(key, retention).into() }
             };
             match roots::write(session, key, change).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
+                Err(unmet @ Error::Refused(api::Error::Conflict)) if options.only_if.is_some() => return Err(unmet),
                 // The backup is small, so it starts again, in the present epoch.
                 Err(Error::Refused(api::Error::Expired)) if carried.is_some() => {
                     return session.hello().await.and(Err(Error::EXPIRED));
@@ -77,7 +78,7 @@ impl Commit<'_> {
         Facts {
             place: options.place,
             order: order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 }),
-            new_percent: Some(options.progress.new_percent_of(bytes).min(100)),
+            new_percent: (!options.is_unrelated).then(|| options.progress.new_percent_of(bytes).min(100)),
             ..findings.into_facts(options.kind, &self.upload.sealer)
         }
     }

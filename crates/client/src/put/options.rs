@@ -32,6 +32,14 @@ pub struct PutOptions {
     pub refuse_empty: bool,
     /// The source's failure could pass for its end, as a pipe's does. See [`gridvault_api::Facts::is_unproved`].
     pub is_unproved: bool,
+    /// Write no version unless this holds, and fail with [`gridvault_api::Error::Conflict`].
+    ///
+    /// Off by default, since a backup is a new version. Set it for a key that must be written once (journal 5500).
+    pub only_if: Option<gridvault_api::Condition>,
+    /// The versions of the series are not copies of one source, so the morning check compares none with the one before.
+    ///
+    /// Off by default, since that comparison finds missing mounts and ransomware. Set it for the files of a log (journal 5500).
+    pub is_unrelated: bool,
     /// A retention lock: nobody can delete the new version before this time.
     ///
     /// Off by default, since nobody can lift a lock. Set it for backups that must outlast a stolen token (journal 026).

@@ -24,6 +24,8 @@ mod newest;
 mod overdue;
 #[cfg(target_os = "linux")]
 mod pipe;
+#[cfg(target_os = "linux")]
+mod postgresql;
 mod producer;
 mod put;
 mod release;
@@ -113,6 +115,10 @@ pub enum Command {
     /// Show the audit log: who deleted what, and who ran which admin command
     #[cfg(target_os = "linux")]
     Log(log::Args),
+    /// What the hook for PostgreSQL's write-ahead log runs
+    #[cfg(target_os = "linux")]
+    #[command(subcommand, hide = true)]
+    PostgresqlWal(postgresql::Command),
 }
 
 impl Command {
@@ -160,6 +166,8 @@ impl Command {
             Self::Supernode(command) => supernode::run(&grid.client()?, command).await,
             #[cfg(target_os = "linux")]
             Self::Log(args) => log::run(grid, args).await,
+            #[cfg(target_os = "linux")]
+            Self::PostgresqlWal(command) => postgresql::run(grid, command).await,
             Self::Gc(args) => admin_commands::gc(grid, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,
         }

@@ -1,4 +1,6 @@
-//! A real PostgreSQL server, dumped on two nights.
+//! A real PostgreSQL server, dumped on two nights, and the hook for its log.
+
+mod archive;
 
 use std::{
     fs,
@@ -157,13 +159,13 @@ fn the_hook_for_postgresqls_log_overwrites_nothing_and_tells_a_failure_from_the_
     let grid = Grid::up("--nodes 12");
     let hook = |arguments: &str| grid.shell(&format!("{}/../hooks/postgresql-wal {arguments}", crate::jobs::RECIPES));
     grid.shell("echo first >first; echo other >other").succeeds();
-    for name in ["0001", "0001", "02.history"] {
+    for name in ["000000010000000000000001", "000000010000000000000001", "02.history"] {
         hook(&format!("archive db1/wal {name} first")).succeeds();
         hook(&format!("archive db1/wal {name} other")).exits(1);
         hook(&format!("restore db1/wal {name} back && cmp back first && rm back")).succeeds();
     }
     assert_eq!(grid.run("ls db1/wal/ --versions --json").succeeds().text().lines().count(), 1);
-    hook("restore db1/wal 0002 back").exits(1);
+    hook("restore db1/wal 000000010000000000000002 back").exits(1);
     hook("restore db1/wal 0001 back --config missing.toml").exits(126);
     hook("archive db1/wal 0002 first --config missing.toml").exits(1);
 }
