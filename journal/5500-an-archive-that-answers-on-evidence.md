@@ -25,6 +25,9 @@ pgBackRest keeps the system's identifier with its archive, and checks each segme
 - A key whose *name* has the identifier needs no secret, but two first claims would not meet.
 - So there are both. The conditional write of `owner` decides, and the winner stores `system-N`, which is all that later runs look up.
 
+A recovery at first judged the owner by the last segment's header. A test showed that one junk file then stopped every recovery
+before it began, so it goes by `system-N` too.
+
 A copy of a server has the same identifier. Two copies on one timeline meet at one name, and the conditional write decides.
 
 ## A copy on a timeline of its own

@@ -127,7 +127,7 @@ impl Archiver<'_> {
     /// runs need read nothing, and go on when the secret changes.
     async fn claim(&self, system: System) -> anyhow::Result<()> {
         let prefix = &self.file.prefix;
-        let proof = prefix.lasting_key(&format!("system-{system}"))?;
+        let proof = prefix.key_of_owner(system)?;
         if !versions(&self.client, &proof).await?.is_empty() {
             return Ok(());
         }

@@ -11,7 +11,7 @@ use super::{
     File,
     evidence::{History, Holdings},
     formats::{Fork, Label, Segment, System, history_name, timeline_of_history},
-    site::{content, last_segment, other_than, system_of, versions},
+    site::{content, last_segment, other_than, owner_named_by, system_of, versions},
 };
 use crate::{
     commands::{console::named, standby::is_silence, target::Scope},
@@ -58,6 +58,14 @@ struct Recovery<'a> {
     system: Option<System>,
 }
 
+/// What the listings of both sites show.
+struct Survey<'a> {
+    holdings: Holdings,
+    owners: Vec<System>,
+    /// The last segment of the first site that has any.
+    last: Option<(&'a Client, Root)>,
+}
+
 impl Recovery<'_> {
     async fn fetch(&self) -> anyhow::Result<Option<Vec<u8>>> {
         let File { prefix, name, .. } = &self.args.file;
@@ -74,11 +82,11 @@ impl Recovery<'_> {
         // PostgreSQL would take such a file for the end of the log.
         if let Some(own) = self.system {
             let is_own = System::of_segment(content, content.len() as u64) == Some(own);
-            ensure!(is_own, "{} is not of this server's log: is {prefix} the right prefix?", prefix.key(name)?);
+            ensure!(is_own, "{} is not of this server's log, so the prefix may be wrong", prefix.key(name)?);
         }
         if !self.args.accept.contains(name)
             && self.begins_a_timeline(segment, content.len() as u64).await?
-            && let Some(why) = self.survey().await?.0.against_entering_by(segment)
+            && let Some(why) = self.survey().await?.holdings.against_entering_by(segment)
         {
             bail!("{why}. {}", advice(&format!("follow timeline {}", segment.timeline), name));
         }
@@ -117,14 +125,18 @@ impl Recovery<'_> {
 
     async fn against_its_absence(&self) -> anyhow::Result<Option<String>> {
         let File { prefix, name, .. } = &self.args.file;
-        let (holdings, last) = self.survey().await?;
+        let Survey { holdings, owners, last } = self.survey().await?;
         let Some((client, last)) = last else {
-            return Ok(Some(format!("no segment lies under {prefix}/: are the prefix and the token right?")));
+            return Ok(Some(format!("no segment lies under {prefix}/, so the prefix or the token may be wrong")));
         };
-        if let Some(own) = self.system
-            && system_of(client, &last).await? != Some(own)
-        {
-            return Ok(Some(format!("{} is not of this server's log: is {prefix} the right prefix?", named(&last))));
+        let is_own = match self.system {
+            None => true,
+            // Earlier hooks named no owner.
+            Some(own) if owners.is_empty() => system_of(client, &last).await? == Some(own),
+            Some(own) => owners.contains(&own),
+        };
+        if !is_own {
+            return Ok(Some(format!("{prefix} is another server's archive")));
         }
         if let Some(timeline) = timeline_of_history(name) {
             return Ok(holdings.against_lacking_history(timeline, Label::of_this_server().map(|it| it.start.timeline)));
@@ -151,9 +163,9 @@ impl Recovery<'_> {
         Ok(timeline > 1 && self.forks_of(timeline).await?.last().is_some_and(|fork| fork.place(bytes) == place))
     }
 
-    /// Lists both sites. Also returns the last segment of the first site that has any.
-    async fn survey(&self) -> anyhow::Result<(Holdings, Option<(&Client, Root)>)> {
+    async fn survey(&self) -> anyhow::Result<Survey<'_>> {
         let (prefix, mut holdings, mut last) = (&self.args.file.prefix, Holdings::default(), None);
+        let (mut owners, mut sizes) = (Vec::new(), Vec::new());
         for (place, Scope { client, .. }) in self.sites().enumerate() {
             let listed = futures::try_join!(prefix.list(client, false), prefix.list_lasting(client));
             let (files, lasting) = listed.map_err(|error| if place > 0 { of_standby(error) } else { error })?;
@@ -162,24 +174,28 @@ impl Recovery<'_> {
                 if let Some(segment) = Segment::parse(&name) {
                     let stored_ms = holdings.segments.entry(segment).or_insert(u64::MAX);
                     *stored_ms = root.time_ms.min(*stored_ms);
+                    sizes.push(root.bytes);
                 }
                 holdings.partials.extend(name.strip_suffix(".partial").and_then(Segment::parse));
             }
             for (name, root) in lasting {
+                owners.extend(owner_named_by(&name));
                 let Some(timeline) = timeline_of_history(&name) else { continue };
                 let blank = History { stored_ms: u64::MAX, forks: Vec::new() };
                 let history = holdings.histories.entry(timeline).or_insert(blank);
                 history.stored_ms = root.time_ms.min(history.stored_ms);
             }
         }
-        holdings.segment_bytes = last.as_ref().map_or(0, |(_, root)| root.bytes);
+        // The median, since a token may have stored anything under a segment's name.
+        sizes.sort_unstable();
+        holdings.segment_bytes = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
         // The forks of earlier timelines say nothing of a segment.
         if let Some(Segment { timeline, .. }) = Segment::parse(&self.args.file.name) {
             for (&timeline, history) in holdings.histories.range_mut(timeline..) {
                 history.forks = self.forks_of(timeline).await?;
             }
         }
-        Ok((holdings, last))
+        Ok(Survey { holdings, owners, last })
     }
 }
 
@@ -191,7 +207,7 @@ fn of_standby(error: anyhow::Error) -> anyhow::Error {
     match is_silence(&error) {
         // Only its words are kept, or the command would go on to blame the first site.
         true => anyhow::anyhow!(
-            "the standby is silent, and may have more of the log; a configuration without it does without: {error:#}"
+            "the standby is silent, and may have more of the log; --first-site does without it: {error:#}"
         ),
         false => error.context("at the standby"),
     }

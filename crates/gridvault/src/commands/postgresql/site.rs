@@ -37,6 +37,11 @@ impl Prefix {
         Ok(format!("{self}-history/{name}").parse()?)
     }
 
+    /// It exists once this system owns the archive.
+    pub fn key_of_owner(&self, system: System) -> anyhow::Result<Key> {
+        self.lasting_key(&format!("system-{system}"))
+    }
+
     pub async fn list(&self, client: &Client, all_versions: bool) -> anyhow::Result<Vec<(String, Root)>> {
         list(client, &format!("{self}/"), all_versions).await
     }
@@ -44,6 +49,11 @@ impl Prefix {
     pub async fn list_lasting(&self, client: &Client) -> anyhow::Result<Vec<(String, Root)>> {
         list(client, &format!("{self}-history/"), false).await
     }
+}
+
+/// See [`Prefix::key_of_owner`].
+pub fn owner_named_by(name: &str) -> Option<System> {
+    name.strip_prefix("system-")?.parse().ok().map(System)
 }
 
 /// Each version with its file's name.

@@ -321,7 +321,7 @@ fn a_recovery_stops_at_a_gap_a_wrong_prefix_or_a_second_version_and_an_archive_h
     assert_eq!(grid.run("ls --versions").text(), files);
 
     host.recover_with("empty", None, ["db1/wal", "db1/log"]).assert_has_stopped_for("no segment lies under");
-    host.recover_with("other", None, ["db1/wal", "db1/other"]).assert_has_stopped_for("not of this server's log");
+    host.recover_with("other", None, ["db1/wal", "db1/other"]).assert_has_stopped_for("another server's archive");
     host.as_root(&format!("head -c 1M /dev/zero >junk; gridvault --config gridvault.toml put db1/wal/{last} junk"))
         .succeeds();
     host.recover("rival", None).assert_has_stopped_for("differ");
