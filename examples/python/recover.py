@@ -290,10 +290,10 @@ class Grid:
         if not any(disk.paths for disk in disks):
             sys.exit("none of these folders is a disk with data; name those that hold `identity` and `chains`")
         for disk in disks:
-            if any(identity["format"] not in range(5, 13) for identity in disk.decode("identity", "Identity")):
+            if any(identity["format"] not in range(5, 14) for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
-            numbered = {b"\x07": ("byte", "Map7", "MapDelta7"), b"\x0c": ("byte", "Map", "MapDelta")}
+            numbered = {bytes([number]): ("byte", f"Map{it}", f"MapDelta{it}") for number, it in ((7, 7), (12, 12), (13, ""))}
             disk.decode("map", *numbered.get(bytes(next(frames(disk.read("map")), b"")), ("Map6", "MapDelta6")))
             disk.decode("generation", "Generation")
             for path in disk.paths:

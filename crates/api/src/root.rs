@@ -215,7 +215,12 @@ impl Root {
 
     /// If this is a spare, the version for as long as which it is kept.
     pub fn spare_of(&self) -> Option<(Key, Version)> {
-        let (key, number) = self.key.as_str().rsplit_once(SPARE_OF).filter(|_| self.is_unfinished())?;
+        Self::spared_by(&self.key).filter(|_| self.is_unfinished())
+    }
+
+    /// The version whose spares have this key.
+    pub fn spared_by(key: &Key) -> Option<(Key, Version)> {
+        let (key, number) = key.as_str().rsplit_once(SPARE_OF)?;
         Some((key.parse().ok()?, Version(number.parse().ok()?)))
     }
 

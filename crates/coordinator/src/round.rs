@@ -43,8 +43,8 @@ pub enum Outcome {
     Recounted {
         misses_blocks: bool,
     },
-    /// A leader has found the reference counts inconsistent, and has written no result.
-    Aborted,
+    /// This supernode's leader has found the reference counts inconsistent, and has written no result.
+    Aborted(Prefix),
 }
 
 /// The round that is due under `map`.
@@ -65,18 +65,18 @@ pub async fn run(shared: &Shared, id: RoundId, audit: bool) -> Outcome {
         };
         match attempted {
             Ok(outcome) => return outcome,
-            Err(fault @ Fault::Aborted(_)) => {
+            Err((prefix, fault @ Fault::Aborted(_))) => {
                 tracing::error!(%epoch, "garbage collection has stopped, since {fault}");
-                return Outcome::Aborted;
+                return Outcome::Aborted(prefix);
             }
-            Err(fault) => {
+            Err((_, fault)) => {
                 shared.coordinator.warn(format!("the garbage collection round of epoch {epoch} starts again: {fault}"))
             }
         }
     }
 }
 
-async fn attempt(shared: &Shared, id: RoundId, audit: bool) -> Result<Outcome, Fault> {
+async fn attempt(shared: &Shared, id: RoundId, audit: bool) -> Result<Outcome, (Prefix, Fault)> {
     let recounts = shared.map().abandonments.recounting(id.epoch).is_some();
     let phases: &[_] = match audit {
         _ if recounts => &[Phase::Audit, Phase::Adopt],
@@ -146,7 +146,7 @@ async fn ask_all<R: Request>(
     id: RoundId,
     levels: &[Routes],
     request: fn(Step) -> R,
-) -> Result<BTreeMap<Prefix, R::Reply>, Fault> {
+) -> Result<BTreeMap<Prefix, R::Reply>, (Prefix, Fault)> {
     let (mut maps, mut calls) = (shared.maps.subscribe(), FuturesUnordered::new());
     let (mut asked, mut replies) = (BTreeSet::<(Prefix, Term)>::new(), BTreeMap::new());
     loop {
@@ -163,7 +163,7 @@ async fn ask_all<R: Request>(
             }
             tokio::select! {
                 biased;
-                Some((term @ (prefix, _), outcome)) = calls.next() => match outcome? {
+                Some((term @ (prefix, _), outcome)) = calls.next() => match outcome.map_err(|fault| (prefix, fault))? {
                     Some(reply) => {
                         map.descendants(prefix).for_each(|descendant| _ = awaited.remove(&descendant.prefix));
                         replies.insert(prefix, reply);

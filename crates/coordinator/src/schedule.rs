@@ -5,9 +5,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gridvault_api::AdminReply;
+use gridvault_api::{AdminReply, Level};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
+    abandonment::Gap,
     map::{Map, Scrub, Supernode},
     placement::HealthView,
     prefix::Prefix,
@@ -29,6 +30,7 @@ const AUDIT_EVERY: u64 = 42;
 /// A client checks the epoch once a second, and renewing its receipts may have to wait for a failover.
 pub const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
 /// An aborted round will probably abort again. It is still retried, since the fault may be in one leader's memory.
+/// After a second abort, rounds recount.
 const RETRY_ABORTED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct Schedule {
@@ -48,6 +50,7 @@ struct Round {
     started: bool,
     outcome: Option<Outcome>,
     retry_at: Option<Instant>,
+    aborts: u32,
     /// Since when this coordinator has held the next epoch back only for backups that must renew their receipts.
     postponed_since: Option<Instant>,
 }
@@ -61,6 +64,7 @@ impl Round {
             started: false,
             outcome: None,
             retry_at: None,
+            aborts: 0,
             postponed_since: None,
         }
     }
@@ -113,7 +117,9 @@ impl Schedule {
         if id == self.round.id {
             tracing::info!(epoch = %id.epoch, ?outcome, "a garbage collection round has finished");
             self.round.outcome = Some(outcome);
-            self.round.retry_at = (outcome == Outcome::Aborted).then(|| Instant::now() + RETRY_ABORTED_AFTER);
+            let has_aborted = matches!(outcome, Outcome::Aborted(_));
+            self.round.aborts += u32::from(has_aborted);
+            self.round.retry_at = has_aborted.then(|| Instant::now() + RETRY_ABORTED_AFTER);
         }
     }
 
@@ -145,7 +151,7 @@ impl Schedule {
         // Blocks are killed only on entering the next epoch, so a failed audit is recorded in time to prevent that.
         if outcome != Outcome::NotAudited {
             collection.audited = round.id.epoch;
-            collection.audit_failed = matches!(outcome, Outcome::AuditDisagrees | Outcome::Aborted);
+            collection.audit_failed = matches!(outcome, Outcome::AuditDisagrees | Outcome::Aborted(_));
         }
         if outcome == (Outcome::Recounted { misses_blocks: true }) {
             Arc::make_mut(&mut map.abandonments).note_missing_blocks(id.epoch);
@@ -157,7 +163,10 @@ impl Schedule {
         {
             Arc::make_mut(&mut map.abandonments).free_orphans(id.epoch);
         }
-        if outcome == Outcome::Aborted {
+        if let Outcome::Aborted(prefix) = outcome {
+            if round.aborts > 1 && map.level >= Level::THIRTEEN && !map.abandonments.has_aborted_in(prefix, id.epoch) {
+                Arc::make_mut(&mut map.abandonments).note_abort(Gap { prefix, time_ms: now_ms, epoch: id.epoch });
+            }
             return;
         }
         let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);

@@ -5,14 +5,19 @@ use std::{
     fs::File,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
 };
 
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 
 /// Dirty files do not count, since closing one would take a sync. The journal's flushes bound their number.
 const MAX_CLEAN: usize = 512;
+/// The caches of a process together take one part in this many of its descriptors. Sockets and dirty files need the rest.
+const FRACTION_OF_LIMIT: u64 = 4;
+
+static CACHES: AtomicUsize = AtomicUsize::new(0);
 
 pub(crate) struct OpenFile {
     pub file: File,
@@ -25,8 +30,20 @@ pub(crate) struct OpenFile {
 }
 
 /// The most recently used files of a folder. A file that is in use is never closed, so each name has at most one entry.
-#[derive(Default)]
 pub(crate) struct OpenFiles(Mutex<Table>);
+
+impl Default for OpenFiles {
+    fn default() -> Self {
+        CACHES.fetch_add(1, SeqCst);
+        Self(Mutex::default())
+    }
+}
+
+impl Drop for OpenFiles {
+    fn drop(&mut self) {
+        CACHES.fetch_sub(1, SeqCst);
+    }
+}
 
 #[derive(Default)]
 struct Table {
@@ -64,12 +81,14 @@ impl OpenFiles {
 
     /// Closes the least recently used clean files, until another fits.
     pub fn evict(&self) {
+        let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        let most = MAX_CLEAN.min((limit / FRACTION_OF_LIMIT) as usize / CACHES.load(SeqCst));
         let files = &mut self.0.lock().files;
-        while files.len() >= MAX_CLEAN {
+        while files.len() >= most {
             // A file that nobody holds cannot become dirty meanwhile.
             let clean =
                 || files.iter().filter(|(_, (file, _))| Arc::strong_count(file) == 1 && !file.dirty.load(SeqCst));
-            let oldest = clean().min_by_key(|(_, (_, used))| *used).filter(|_| clean().count() >= MAX_CLEAN);
+            let oldest = clean().min_by_key(|(_, (_, used))| *used).filter(|_| clean().count() >= most);
             let Some(name) = oldest.map(|(name, _)| name.clone()) else { return };
             files.remove(&name);
         }

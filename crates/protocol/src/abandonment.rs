@@ -4,6 +4,8 @@
 //! still point at its own, which may be written again at any time. Both are met in one way: a round *recounts*. It marks
 //! from the roots, passes over what is missing, and takes no notice of the old counts. Rounds do that until nothing is
 //! missing any more, because it has been written again or the backups that needed it have been deleted.
+//!
+//! A round that keeps aborting has met a missing block or a wrong count too, and is mended in the same way (R18).
 
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -46,6 +48,14 @@ impl Abandonment {
     }
 }
 
+/// From an epoch on, blocks under a prefix may be missing, and the counts of all others may be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub prefix: Prefix,
+    pub time_ms: u64,
+    pub epoch: Epoch,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Abandonments {
     /// These stay for good, since a disk may return at any time.
@@ -60,6 +70,9 @@ pub struct Abandonments {
     pub(crate) jobs: Vec<JobChange>,
     /// The supernodes that may lack some of the jobs that they had, each with the [life](Term::life) that had them.
     pub lacking_jobs: BTreeSet<(Prefix, u8)>,
+    /// The supernodes in which rounds have aborted. Level 13 [stores](crate::stored::levelled) them.
+    #[serde(skip)]
+    pub(crate) aborts: Vec<Gap>,
 }
 
 /// The layout in the map's format 6.
@@ -93,6 +106,24 @@ impl Abandonments {
         self.all.push(abandonment);
     }
 
+    /// Has rounds recount, from the one that has aborted on. It needs level 13.
+    pub fn note_abort(&mut self, gap: Gap) {
+        self.note_missing_blocks(gap.epoch);
+        self.orphans_freed_in = None;
+        self.aborts.push(gap);
+    }
+
+    /// Whether a recount that passes over this supernode's missing blocks has been ordered in `epoch`.
+    pub fn has_aborted_in(&self, prefix: Prefix, epoch: Epoch) -> bool {
+        self.aborts.iter().any(|it| (it.prefix, it.epoch) == (prefix, epoch))
+    }
+
+    fn gaps(&self) -> impl Iterator<Item = Gap> {
+        let abandoned =
+            self.all.iter().map(|&Abandonment { prefix, time_ms, epoch, .. }| Gap { prefix, time_ms, epoch });
+        abandoned.chain(self.aborts.iter().copied())
+    }
+
     /// Takes in the abandonments of another branch of the map. To this branch's rounds, they happen in `epoch`.
     pub(crate) fn merge(&mut self, other: &Self, epoch: Epoch) {
         for theirs in &other.all {
@@ -101,6 +132,11 @@ impl Abandonments {
                 self.tokens = other.tokens.clone().or(self.tokens.take());
                 self.jobs.clone_from(&other.jobs);
                 self.lacking_jobs.extend(&other.lacking_jobs);
+            }
+        }
+        for theirs in &other.aborts {
+            if !self.aborts.iter().any(|ours| (ours.prefix, ours.time_ms) == (theirs.prefix, theirs.time_ms)) {
+                self.note_abort(Gap { epoch, ..*theirs });
             }
         }
         self.recount_through = self.recount_through.max(other.recount_through);
@@ -147,7 +183,7 @@ impl Abandonments {
 
     /// Whether in `epoch` some tree may lack blocks that were under `prefix`. That supernode fails every roll call (R10).
     pub fn may_lack_blocks(&self, prefix: Prefix, epoch: Epoch) -> bool {
-        epoch <= self.recount_through && self.all.iter().any(|it| it.prefix.overlaps(prefix))
+        epoch <= self.recount_through && self.gaps().any(|it| it.prefix.overlaps(prefix))
     }
 
     /// The parents of what `epoch`'s round has missed are hits in the next epoch too, and may so get new parents.
@@ -162,24 +198,23 @@ impl Abandonments {
     }
 
     fn last_sparing_epoch(&self) -> Option<Epoch> {
-        self.all.iter().map(|it| later(it.epoch, RECEIPTS_COUNTED_AFTER)).max()
+        self.gaps().map(|it| later(it.epoch, RECEIPTS_COUNTED_AFTER)).max()
     }
 
-    /// How `epoch`'s round recounts, if it does. Within an epoch, only another abandonment changes that.
+    /// How `epoch`'s round recounts, if it does. Within an epoch, only another gap changes that.
     pub fn recounting(&self, epoch: Epoch) -> Option<Recounting> {
         let orphans = match self.orphans_freed_in {
             _ if self.spare_all_in(epoch) => Orphans::Keep,
             Some(freed_in) if freed_in == epoch => Orphans::Free,
             _ => Orphans::Leave,
         };
-        let incomplete: Arc<[_]> =
-            self.all.iter().filter(|_| epoch <= self.recount_through).map(|it| it.prefix).collect();
+        let incomplete: Arc<[_]> = self.gaps().filter(|_| epoch <= self.recount_through).map(|it| it.prefix).collect();
         (!incomplete.is_empty() || orphans == Orphans::Free).then_some(Recounting { incomplete, orphans })
     }
 
     /// `None` unless orphans are being kept.
     pub fn orphans_kept_until_ms(&self) -> Option<u64> {
-        let last_ms = self.all.iter().map(|it| it.time_ms).max().filter(|_| self.orphans_freed_in.is_none())?;
+        let last_ms = self.gaps().map(|it| it.time_ms).max().filter(|_| self.orphans_freed_in.is_none())?;
         Some(last_ms.saturating_add(KEEP_ORPHANS.as_millis() as u64))
     }
 

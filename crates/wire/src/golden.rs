@@ -26,6 +26,7 @@ fn r26_golden_messages_and_records() {
     golden.add::<State>("A checkpoint's state");
     golden.add::<Map>("A stored map");
     golden.add::<MapDelta>("A stored delta");
+    golden.add::<Vec<gridvault_protocol::abandonment::Gap>>("A map's aborts, after its level from 13 on");
     golden.add::<Acknowledged>("The registry's acknowledged batches");
     // A module that this list lacks has a function that is never used, which CI refuses.
     let modules: [fn(&mut Golden); _] = [

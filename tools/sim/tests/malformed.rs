@@ -175,18 +175,31 @@ fn root_request(key: &str, receipt: Receipt) -> RootRequest {
 }
 
 #[test]
-fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_so() {
+fn a_root_on_a_block_that_was_never_stored_stops_collection_only_for_a_while_and_the_status_says_so() {
     let grid = SimGrid::new(7, Shape::default());
     // The blocks of a small tree would be asked about one by one, and the root refused.
     let (gateway, subtree) = (&grid.nodes()[0], Subtree { height: Height(1), bytes: 4 << 20 });
     let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
-    grid.call(gateway, async |gateway| gateway.commit(Vec::new(), root_request("forged", forged), &|| true).await)
-        .unwrap();
+    let broken = grid.finish(grid.begin_root_at(gateway, root_request("forged", forged))).unwrap().unwrap();
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(10));
     let status = grid.call(gateway, async |gateway| gateway.status().await).unwrap();
     assert_eq!((status.collection.audit_failed, status.epoch), (true, forged.epoch.next()));
-    grid.back_up("monday", &grid.data(100));
+    let monday = grid.back_up("monday", &grid.data(100));
+
+    // R18: after the second abort, rounds recount.
+    grid.wait(Duration::from_secs(600));
+    let status = grid.wait_for_status(|status| status.epoch >= gridvault_block::Epoch(forged.epoch.0 + 5));
+    assert!(status.lacks_abandoned_blocks && !status.collection.audit_failed);
+    assert_eq!(status.health, gridvault_api::Health::Unavailable);
+    assert_ne!(grid.check_trees(std::slice::from_ref(&broken)), [gridvault_client::Wholeness::Whole]);
+    let deletion =
+        RootRequest::new(RequestId([1; 16]), grid.epoch(), broken.key, gridvault_api::Deletion::Only(broken.version));
+    grid.finish(grid.begin_root_at(gateway, deletion)).unwrap();
+    grid.collect();
+    let status = grid.carry_out(AdminCommand::Collect { audit: true });
+    assert!(!status.lacks_abandoned_blocks && !status.collection.audit_failed);
+    assert_eq!((grid.read(&monday), status.blocks), (Ok(()), 1));
 }
 
 #[test]

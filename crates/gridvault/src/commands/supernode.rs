@@ -102,20 +102,22 @@ fn describe(prefix: Prefix, cost: &AbandonCost) -> String {
 
 /// What `status` says of supernodes that have stopped, or have been abandoned.
 pub(super) fn notices(status: &Status) -> impl Iterator<Item = String> {
-    let lacks_blocks = status.abandoned.last().filter(|_| status.lacks_abandoned_blocks).map(|last| {
+    let lacks_blocks = status.lacks_abandoned_blocks.then(|| {
+        let cause = match status.abandoned.last() {
+            Some(last) => format!("Supernode {}* was abandoned at {}", last.prefix, rfc3339(last.time_ms)),
+            None => "Garbage collection has met a missing block or a wrong count".into(),
+        };
         format!(
-            "Supernode {}* was abandoned at {}, and some backups may lack blocks. `gridvault verify` names them. \
-             Backups and garbage collection are slower until those are deleted or written again.",
-            last.prefix,
-            rfc3339(last.time_ms)
+            "{cause}, and some backups may lack blocks. `gridvault verify` names them. Backups and garbage collection \
+             are slower until those are deleted or written again."
         )
     });
     let orphans = status.collection.orphans_kept_until_ms.map(|until_ms| {
-        format!(
-            "What is left of the backups that were lost with an abandoned supernode is kept until {}. \
-             `gridvault gc --free-orphans` frees it now.",
-            rfc3339(until_ms)
-        )
+        let what = match status.abandoned.is_empty() {
+            true => "What no backup needed when garbage collection began to count anew",
+            false => "What is left of the backups that were lost with an abandoned supernode",
+        };
+        format!("{what} is kept until {}. `gridvault gc --free-orphans` frees it now.", rfc3339(until_ms))
     });
     name_the_stopped(status).into_iter().chain(lacks_blocks).chain(orphans).chain(lost_orphans(status))
 }

@@ -68,6 +68,25 @@ fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_lo
 }
 
 #[test]
+fn the_spare_of_a_version_is_as_safe_as_the_version() {
+    let grid = Grid::up(ONE_SUPERNODE);
+    grid.run("token create acme --role append --domain acme --out acme.toml").succeeds();
+    let tenant = |line: &str| grid.shell(&format!("gridvault --config acme.toml {line}"));
+    grid.shell("head -c 6M /dev/urandom >dump").succeeds();
+    tenant(&format!("put db dump; {CHANGE}")).succeeds();
+    tenant("put db dump").succeeds();
+    lose(&grid, |file| Vec::from_iter((file.len() > 300_000).then_some(200_000)));
+    assert!(tenant("put db dump --base-version 2").exits(1).stderr.contains("restores again"));
+
+    tenant("rm db/.spare-of/2 --unfinished").exits(77);
+    tenant("put db/.spare-of/2 -- echo junk").succeeds();
+    grid.run("lock db --for 1day --domain acme").succeeds();
+    grid.run("rm db/.spare-of/2 --unfinished --domain acme").exits(77);
+    grid.run("domain rm acme").exits(77);
+    grid.shell("gridvault get db --version 2 --domain acme | cmp - dump").succeeds();
+}
+
+#[test]
 fn sync_makes_a_lost_list_again_and_needs_the_secret_only_for_a_sealed_one() {
     let (first, second) = (Grid::up(ONE_SUPERNODE), Grid::up(ONE_SUPERNODE));
     fs::copy(second.path("grid/client.toml"), first.path("second.toml")).unwrap();

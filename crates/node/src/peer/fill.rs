@@ -145,10 +145,13 @@ struct Image {
 
 impl Image {
     /// Starts from the fragments that this disk already has, on its device. `head` has been read from its `file`.
-    fn from_disk(volume: &Volume, request: Fill, file: Option<FileName>, head: Salvaged) -> Self {
+    fn from_disk(volume: &Volume, request: Fill, file: Option<FileName>, head: Salvaged) -> Result<Self, Fault> {
         let Fill { shard, container, length, parity_four, wanted, recoded, absent, .. } = request;
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_more(file, head, usize::MAX));
+        if let Some(shortage) = read.as_ref().err().filter(|error| crate::store::is_resource_exhaustion(error)) {
+            return Err(Fault::NotNow(format!("the node cannot read a file just now: {shortage}")));
+        }
         let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
         let asked = Extent { end: length, gap: None, parity_four };
         let mut changed = bytes.len() < asked.for_parity_four() as usize;
@@ -195,7 +198,7 @@ impl Image {
             let sources: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
             image.missing = image.take(&missing, read_fragments(volume, shard.prefix, shard.slot, &sources));
         }
-        image
+        Ok(image)
     }
 
     /// Takes what it can of the missing fragments from an earlier file of the container.
@@ -350,7 +353,7 @@ impl Filler {
         let file = container_file(&self.store.volume, shard.prefix, container, shard.slot);
         let head = self.read_head(file, urgency).await.unwrap_or_default();
         let read = self.store.run(move |volume| Ok(Image::from_disk(volume, request, file, head)));
-        let mut image = self.store.in_background(urgency, read).await?;
+        let mut image = self.store.in_background(urgency, read).await??;
         let lacks_undamaged = image.missing.iter().any(|&index| !image.wanted[index].damaged);
         let known = self.checks.of_file(&shard, container);
         if !shard.is_owners(&supernode) {

@@ -1,6 +1,6 @@
 //! The map as it is sent and stored: its level, and then its fields in that level's layout (R26).
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use gridvault_api::{Level, UnspokenLevel};
 use serde::{
@@ -18,11 +18,14 @@ struct Common<'a>(#[serde(serialize_with = "Map::serialize")] &'a Map);
 struct ReadCommon(#[serde(deserialize_with = "Map::deserialize")] Map);
 
 pub(crate) fn serialize<S: Serializer>(map: &Map, to: S) -> Result<S::Ok, S::Error> {
-    (map.level, Common(map)).serialize(to)
+    match map.level {
+        Level::FIRST => (map.level, Common(map)).serialize(to),
+        _ => (map.level, &map.abandonments.aborts, Common(map)).serialize(to),
+    }
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Map, D::Error> {
-    const MOST_PARTS: usize = 2;
+    const MOST_PARTS: usize = 3;
     from.deserialize_tuple(MOST_PARTS, Parts)
 }
 
@@ -40,7 +43,9 @@ impl<'de> Visitor<'de> for Parts {
         if !level.is_known() {
             return Err(Error::custom(UnspokenLevel(level)));
         }
-        let ReadCommon(common) = next(&mut parts)?;
+        let aborts = if level >= Level::THIRTEEN { next(&mut parts)? } else { Vec::new() };
+        let ReadCommon(mut common) = next(&mut parts)?;
+        Arc::make_mut(&mut common.abandonments).aborts = aborts;
         Ok(Map { level, ..common })
     }
 }

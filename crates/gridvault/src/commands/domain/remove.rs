@@ -50,13 +50,14 @@ pub async fn run(grid: &GridArgs, admin: &Client, name: &str, number: Domain, dr
 
     let mut tally = Tally::default();
     for shelf in [Shelf::Unfinished, Shelf::Versions] {
-        tally.delete_all(&within, &within, shelf, |root| !root.key.is_reserved()).await?;
+        tally.delete_all(&within, &within, shelf, |root| !root.key.is_reserved() && root.spare_of().is_none()).await?;
     }
     note(format_args!("Revoked {revoked} and deleted {}", count(tally.deleted, "version")));
     if tally.kept > 0 {
         return Err(Error::Denied(tally.why_kept()).into());
     }
-    // The records of S3's buckets go last, since locked objects need theirs. Only an unconfined administrator may delete them.
+    // Spares and the records of S3's buckets go last, since locked versions need theirs. Only an unconfined administrator
+    // may delete those records.
     for shelf in [Shelf::Unfinished, Shelf::Versions] {
         tally.delete_all(&within, admin, shelf, |_| true).await?;
     }
