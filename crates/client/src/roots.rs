@@ -1,6 +1,15 @@
 //! Looking up, listing, writing and deleting roots.
 
-use std::{convert::Infallible, future::ready, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::ready,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
@@ -386,19 +395,18 @@ async fn write_named(
     mut change: impl FnMut() -> Change,
 ) -> Result<Option<Root>> {
     let client = &session.client;
-    let mut attempts = 0u64;
+    // The attempts that have been sent, and not refused for good.
+    let open_attempts = &AtomicU64::new(0);
     let is_large = matches!(change().action, Action::Retain(it) if it.receipt.subtree.height.level() > 1);
     let leaves = WriteIntent::of(change().blocks.iter().filter(|block| block.children.is_empty()));
     let attempt = |gateway: Arc<dyn Gateway>| {
-        attempts += 1;
+        open_attempts.fetch_add(1, Relaxed);
         let Change { action, only_if, ticket, blocks } = change();
         let request = RootRequest { only_if, ticket, ..RootRequest::new(id, epoch, key.clone(), action) };
         async move {
-            if blocks.is_empty() {
-                gateway.commit(Vec::new(), request, &|| true).await
-            } else {
-                gateway.commit(blocks, request, &|| true).await
-            }
+            let answer = gateway.commit(blocks, request, &|| true).await;
+            open_attempts.fetch_sub(answer.as_ref().is_err_and(|error| !error.is_retryable()).into(), Relaxed);
+            answer
         }
     };
     let writing = async {
@@ -425,13 +433,14 @@ async fn write_named(
         outcome = writing => outcome,
         never = postponing => never,
     };
+    let is_in_doubt = open_attempts.load(Relaxed) > 0;
     outcome.map_err(|error| match error {
-        Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
+        Error::TimedOut(cause) if is_in_doubt => Error::InDoubt(cause),
         // These are definite even after retries, because the grid would remember an attempt that took effect.
         Error::Refused(api::Error::Conflict | api::Error::Lost(_)) => error,
         Error::Refused(api::Error::NeverApplied) => Error::EXPIRED,
-        // Any other refusal applies only to the last attempt. An earlier attempt may have taken effect.
-        Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),
+        // Any other refusal applies only to the last attempt, or to the call before it. An earlier one may have taken effect.
+        Error::Refused(cause) if is_in_doubt => Error::InDoubt(cause),
         definite => definite,
     })
 }

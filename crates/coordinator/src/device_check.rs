@@ -3,7 +3,11 @@
 //!
 //! Reports and surveys come from memory, so a drive that has died, hangs or was emptied looks sound until it is used.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::{join, join_all};
 use gridvault_api::Parity;
@@ -55,11 +59,30 @@ impl DeviceCheck {
         };
         let disks = Vec::from_iter(health_view.working_disks().map(|(holder, _)| holder));
         let in_doubt = map.supernodes.values().filter(|it| health_view.needs_a_self_survey(&map, it));
-        let surveys = join_all(in_doubt.map(|supernode| {
+        let in_doubt = Vec::from_iter(in_doubt);
+        let surveys = join_all(in_doubt.iter().map(|supernode| {
             let takes_writes = health_view.is_open(supernode) && health_view.all_serve(&supernode.slots);
             have_holders_survey(shared, &map, supernode, takes_writes)
         }));
         let (answered, surveys) = join(join_all(disks.into_iter().map(attest)), surveys).await;
+        // A holder that was between two terms had nothing to show.
+        let later_map = shared.map();
+        let later_view = shared.snapshot().health_view(&later_map);
+        let has_moved_on = |now: &Supernode| {
+            let before = map.supernodes.get(&now.prefix).map(|it| (it.term, health_view.is_open(it)));
+            before != Some((now.term, later_view.is_open(now)))
+        };
+        let mut outcomes = BTreeMap::from_iter(in_doubt.iter().map(|it| it.prefix).zip(surveys));
+        for now in later_map.supernodes.values().filter(|it| has_moved_on(it)) {
+            let has_passed = matches!(outcomes.get(&now.prefix), Some(Ok(Some(_))));
+            if !has_passed && later_view.needs_a_self_survey(&later_map, now) {
+                gridvault_protocol::mark("a self-survey that a new term has overtaken");
+                outcomes.insert(now.prefix, Err(StillAtWork));
+            } else if !has_passed {
+                outcomes.remove(&now.prefix);
+            }
+        }
+        let surveys = Vec::from_iter(outcomes.into_values());
         Self {
             began,
             answered: answered.into_iter().flatten().collect(),

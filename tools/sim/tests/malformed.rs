@@ -188,6 +188,7 @@ fn a_root_on_a_block_that_was_never_stored_stops_collection_only_for_a_while_and
     let monday = grid.back_up("monday", &grid.data(100));
 
     // R18: after the second abort, rounds recount.
+    grid.expect_losses(true);
     grid.wait(Duration::from_secs(600));
     let status = grid.wait_for_status(|status| status.epoch >= gridvault_block::Epoch(forged.epoch.0 + 5));
     assert!(status.lacks_abandoned_blocks && !status.collection.audit_failed);

@@ -38,7 +38,7 @@ pub(crate) async fn check_healed(backup: Backup<'_>, root: &Root, tree: &Sent<'_
         let facts = Facts { completeness: Completeness::Unfinished, ..Facts::default() };
         backup.sign(&key, Retention { facts, ..Retention::of(receipt) })
     };
-    // The proof comes first, since a spare stays for as long as its version.
+    // The proof comes first, since the new spare takes the place of an earlier one.
     let Retention { facts, metadata, .. } = retention(tree.receipt().await?);
     let with_spare = client.open(root).with_spare(root, Root { key: key.clone(), facts, metadata, ..other.clone() });
     if !have_same_data(with_spare.get(0..root.bytes), stored()).await? {

@@ -162,6 +162,18 @@ async fn a_root_that_expires_after_a_lost_reply_is_in_doubt_once_the_grid_has_fo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_between_two_attempts_leaves_the_first_in_doubt() {
+    let grid = Grid::default();
+    grid.fail(|state, _, call| {
+        state.is_revoked |= call == "write_root";
+        if call == "write_root" { Fault::LoseReply } else { Fault::None }
+    });
+    let outcome = put(&grid.client(), b"doubt").await;
+    assert!(matches!(outcome, Err(Error::InDoubt(api::Error::Denied(_)))), "{outcome:?}");
+    assert_eq!(grid.state().roots.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_has_been_idle_for_epochs_gets_over_a_lost_reply() {
     let grid = Grid::default();
     let (client, mut is_first) = (grid.client(), true);

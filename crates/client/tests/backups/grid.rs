@@ -63,6 +63,8 @@ pub struct State {
     pub postponed: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
+    /// No write is admitted.
+    pub is_revoked: bool,
     /// The delay before a write takes effect.
     pub write_time: Duration,
     pub read_time: Duration,
@@ -295,6 +297,9 @@ impl BlockApi for Door {
     }
 
     async fn admit(&self, _: WriteIntent) -> Result<AdmitOutcome> {
+        if self.grid.state().is_revoked {
+            return Err(Error::Denied("the token has been revoked".into()));
+        }
         let is_stalled = self.grid.state().is_stalled;
         let Some(outcome) = self.grid.state().turns.pop_front().or(is_stalled.then_some(AdmitOutcome::Stalled)) else {
             return Ok(AdmitOutcome::Granted);

@@ -79,7 +79,7 @@ fn the_spare_of_a_version_is_as_safe_as_the_version() {
     assert!(tenant("put db dump --base-version 2").exits(1).stderr.contains("restores again"));
 
     tenant("rm db/.spare-of/2 --unfinished").exits(77);
-    tenant("put db/.spare-of/2 -- echo junk").succeeds();
+    tenant("put db/.spare-of/2 -- echo junk").exits(77);
     grid.run("lock db --for 1day --domain acme").succeeds();
     grid.run("rm db/.spare-of/2 --unfinished --domain acme").exits(77);
     grid.run("domain rm acme").exits(77);

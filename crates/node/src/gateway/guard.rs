@@ -160,7 +160,6 @@ impl BlockApi for Guard {
             self.0.lookout().note_refused_deletion(&request.key).await;
             return Err(denied);
         }
-        self.0.check_spare(&request).await?;
         if request.amendment().is_some() && grant.may_copy(&request.key).is_err() {
             grant.require(Role::Admin, "amend a version")?;
         }

@@ -200,7 +200,7 @@ fn r5_a_batch_that_only_a_dead_peer_lacks_leaves_no_block_in_doubt() {
     grid.strike(&peers[11..], ProcessFault::Freeze);
     let write = grid.begin_write_at(&peers[0], vec![leaf(&data, Compressed::raw(data.clone()))]);
     grid.wait_for_map(|_| grid.supernode().term > term);
-    assert_eq!(grid.supernode().start.number, 2, "the term ends with its opening and that result, before the write");
+    assert_eq!(grid.supernode().start.number, 3, "the term ends with its opening, level and result, before the write");
     assert!(grid.finish(write).is_ok());
 }
 

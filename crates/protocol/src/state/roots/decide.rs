@@ -305,10 +305,9 @@ impl Draft<'_> {
     }
 
     /// Drops the unfinished root that the writer of `new` has left. So a token has one at most, for each key and domain.
-    /// A spare stays, since nothing shows that `new` has its data.
     fn drop_predecessor_of(&mut self, new: &Root) {
         let old = self.roots.unfinished_of(&new.key).find(|old| (old.token, old.domain) == (new.token, new.domain));
-        if let Some(number) = old.filter(|old| old.spare_of().is_none()).map(|old| old.version) {
+        if let Some(number) = old.map(|old| old.version) {
             self.add(Effect::DropUnfinished(number));
         }
     }
