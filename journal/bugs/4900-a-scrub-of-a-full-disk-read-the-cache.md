@@ -9,4 +9,4 @@ that cannot be flushed is read. If it has rotted, the disk is mounted again.
 
 The two scenarios of 48c41331 show it. The end of a scrub still does not wait for the journal's check; no seed has shown that race.
 
-The checker had a fault of its own: it took a scrub's end from one status and the margin from a later one. It now judges one status (8fbd6a99).
+The checker had a fault of its own: it took a scrub's end from one status and the margin from a later one. It now judges one status (8fbd6a99). A review found that this skipped a pass that was undone, so it now waits up to a minute for that pass.

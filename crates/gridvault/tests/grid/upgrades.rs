@@ -113,4 +113,7 @@ fn r26_no_backup_fails_while_a_grid_is_rolled_half_way_and_back_and_then_upgrade
     }
     assert_eq!(grid.shell(&files).succeeds().text(), before);
     grid.assert_restores(&backups);
+    restart(&grid, NEW, &[peer, coordinator].concat());
+    grid.settle();
+    grid.assert_restores(&backups);
 }
