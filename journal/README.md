@@ -418,3 +418,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5402 [A read asks both sites](5402-a-read-asks-both-sites.md)
 - 5403 [A domain states whose copy it is](5403-a-domain-states-whose-copy-it-is.md)
 - 5500 [An archive for PostgreSQL that answers on evidence](5500-an-archive-that-answers-on-evidence.md)
+- 5206 [Guards that need no memory](5206-guards-that-need-no-memory.md)

@@ -35,6 +35,7 @@ pub struct Facts {
     /// How many folders above this directory the point of the mount that holds it is expected. 0 for none.
     pub mount_above: u8,
     /// Hashes of the mounts that it lacks, keyed by its secret. It displaces only versions that lack each of them too.
+    /// If no mount is in doubt, these are the [`Self::covered_mounts`] instead.
     pub missing_mounts: Box<[u64]>,
     /// Nobody has proved that it is what it seems, so it never displaces another version. Its writer may say so, and the
     /// grid does for a deleted original that returns. Nothing clears this, no seal covers it, and a copy keeps it.
@@ -44,8 +45,8 @@ pub struct Facts {
     /// Where a directory was read, if its writer says: 8 bytes of a hash of the machine and the path, and 8 of one that also
     /// covers what was left out.
     pub place: Option<[u8; 16]>,
-    /// A hash of the mounts that a directory has, keyed by its secret. Retention compares by it those that have no key, series or
-    /// path in common. A backup has none if the one that it was compared with has none, so that it can displace that.
+    /// A hash of the mounts that a directory has or misses, keyed by its secret. Retention compares versions by it. A backup has
+    /// none if it has accepted whatever is missing, or if the one that it was compared with has none.
     pub mounts: Option<u64>,
     /// Set by a writer that has a token of a second grid too. No grid can check it. See [`crate::TwinKey`].
     pub signature: Option<[u8; 16]>,
@@ -60,6 +61,21 @@ impl Facts {
 
     pub fn may_have_mounts(&self) -> bool {
         self.kind == Kind::Directory && (!self.has_no_mounts || self.mount_above > 0)
+    }
+
+    /// Whether its successor must learn of its mounts, though its writer was too old to put it into the trail of its path.
+    pub fn has_mounts_and_no_place(&self) -> bool {
+        self.may_have_mounts() && self.place.is_none() && !self.is_unproved && self.origin.is_none()
+    }
+
+    pub fn may_lack_a_mount(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked))
+    }
+
+    /// The [`Self::mounts`] of the versions of which it has been found to lack none, its own among them. Releases up to
+    /// 1870718e named none.
+    pub fn covered_mounts(&self) -> &[u64] {
+        if self.may_lack_a_mount() { &[] } else { &self.missing_mounts }
     }
 
     pub fn is_plain_version(&self) -> bool {

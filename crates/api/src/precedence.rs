@@ -67,12 +67,18 @@ impl Root {
 
 /// Tells whether one of a key's `versions` stands before `root`, and yet may be newer.
 fn rivals_of<'a>(root: &'a Root, versions: impl Iterator<Item = &'a Root>) -> impl Fn(&&Root) -> bool {
-    let is_forerunner =
-        |it: &&Root| it.order() < root.order() && it.first_grid() == root.first_grid() && !it.is_placed_by_guess();
-    let forerunner = versions.filter(is_forerunner).max_by_key(|it| it.order());
+    // Whatever is known to be older than one of these is older than the root.
+    let mut witnesses = BTreeMap::new();
+    for it in versions.filter(|it| it.order() < root.order() && !it.may_be_newer_than(root)) {
+        if it.first_grid() != root.first_grid() || !it.is_placed_by_guess() {
+            let last = witnesses.entry(it.first_grid()).or_insert(it);
+            *last = std::cmp::max_by_key(*last, it, |it| it.order());
+        }
+    }
     move |other| {
-        let is_before_forerunner = |it: &Root| other.order() < it.order() && !other.may_be_newer_than(it);
-        other.order() < root.order() && other.may_be_newer_than(root) && !forerunner.is_some_and(is_before_forerunner)
+        let follows_it =
+            |it: &&Root| other.order() < it.order() && !other.may_be_newer_than(it) && !it.is_marker_of_a_rule();
+        other.order() < root.order() && other.may_be_newer_than(root) && !witnesses.values().any(follows_it)
     }
 }
 
@@ -84,11 +90,11 @@ pub fn rival_of<'a>(root: &'a Root, versions: impl Iterator<Item = &'a Root> + C
 /// One of the versions that are `going`, without which the newest of those that are `staying` would have no
 /// [rival](rival_of) left. It would then pass for certain, though nothing has been learned.
 pub fn last_rival<'a>(
-    going: impl Iterator<Item = &'a Root>,
+    going: impl Iterator<Item = &'a Root> + Clone,
     staying: impl Iterator<Item = &'a Root> + Clone,
 ) -> Option<&'a Root> {
     let newest = staying.clone().max_by_key(|root| root.order())?;
-    let is_rival = rivals_of(newest, staying.clone());
+    let is_rival = rivals_of(newest, staying.clone().chain(going.clone()));
     going.filter(&is_rival).max_by_key(|rival| rival.order()).filter(|_| !staying.into_iter().any(|it| is_rival(&it)))
 }
 

@@ -4,8 +4,8 @@
 //! Times are left out of every stem. Any other number may count nights or name a host, and the key does not say which.
 //! So a key has several stems, each without one such number.
 //!
-//! Stems only suggest a base, where a wrong guess costs time. No job and no guard goes by them: those use the
-//! [series](crate::Series). Hints keep only a stem's hash, so a change of the stems costs some backups their base for one
+//! Stems only suggest a base, where a wrong guess costs time. No job goes by them, and a [shape](Key::shape) can only add a
+//! refusal to those of the [series](crate::Series). Hints keep only a stem's hash, so a change of the stems costs some backups their base for one
 //! night. But [`Key::job_name`] must never change its answers, since old disks are converted with it.
 
 use std::{ops::Range, sync::LazyLock};
@@ -150,6 +150,48 @@ impl Key {
         self.as_str().get(..self.moments().first()?.start)
     }
 
+    /// The key with a NUL for whatever may change from night to night. `None` if the key's series tells as much.
+    ///
+    /// Beside a whole date, that is the time of day. Without one it is each time and number, but for the numbers in the first
+    /// folder of a key that varies further on: those mostly name a machine.
+    pub fn shape(&self) -> Option<String> {
+        let spans = self.nightly_parts();
+        let mut shape = self.as_str().to_owned();
+        spans.iter().rev().for_each(|span| shape.replace_range(span.clone(), "\0"));
+        (spans != self.whole_dates()).then_some(shape)
+    }
+
+    /// What the keys of this one's [shape](Self::shape) begin with: the nearest first, and last all of them.
+    pub fn beginnings_of_its_shape(&self) -> Vec<&str> {
+        let starts = Vec::from_iter(self.nightly_parts().into_iter().map(|span| span.start));
+        let mut ends = vec![self.as_str().len()];
+        ends.extend(starts.last().into_iter().chain(starts.first()));
+        ends.dedup();
+        ends.into_iter().map(|end| &self.as_str()[..end]).collect()
+    }
+
+    fn nightly_parts(&self) -> Vec<Range<usize>> {
+        let key = self.as_str();
+        let dates = self.whole_dates();
+        if !dates.is_empty() {
+            let has_digits = |span: &Range<usize>| key[span.clone()].contains(|c: char| c.is_ascii_digit());
+            // In `2027-01-04/1001` the number is likelier to be a user's than the time of day.
+            let without_a_name = |span: Range<usize>| {
+                let is_before_a_name = |date: &&Range<usize>| {
+                    date.start == span.start && span.end == date.end + "/1001".len() && key[date.end..].starts_with('/')
+                };
+                dates.iter().find(is_before_a_name).cloned().unwrap_or(span.clone())
+            };
+            return self.moments().into_iter().filter(has_digits).map(without_a_name).collect();
+        }
+        let (parts, first_folder) = (variable_parts(key.as_bytes()), key.find('/').unwrap_or(0));
+        let varies_further_on = parts.last().is_some_and(|(_, span)| span.start > first_folder);
+        let is_a_name = |(kind, span): &(Kind, Range<usize>)| {
+            *kind == Kind::Number && span.end <= first_folder && varies_further_on
+        };
+        parts.into_iter().filter(|part| !is_a_name(part)).map(|(_, span)| span).collect()
+    }
+
     fn moments(&self) -> Vec<Range<usize>> {
         let key = self.as_str().as_bytes();
         let with_its_clock = |(kind, span): (Kind, Range<usize>)| {
@@ -272,6 +314,26 @@ mod tests {
             ("host-@/build-3f35cf9", "host-@/build-a645ce1"),
         ] {
             assert!(!is_found_by_time(last_night, tonight), "{tonight}");
+        }
+    }
+
+    #[test]
+    fn the_nights_of_one_source_have_one_shape_unless_they_have_one_series() {
+        let shape = |key: &str| key.parse::<Key>().unwrap().shape();
+        for [one, other] in [
+            ["db/night-9", "db/night-10"],
+            ["db/1799760600", "db/1799847000"],
+            ["db/270104_0317", "db/270105_0318"],
+            ["db/2027-01-04_0317", "db/2027-01-05_0318"],
+            ["db/20270104_031702.sql", "db/20270105_031804.sql"],
+            ["höst-17/Mon", "höst-17/Tue"],
+            ["night-9/db", "night-10/db"],
+        ] {
+            assert!(shape(one).is_some() && shape(one) == shape(other), "{one}");
+        }
+        assert_ne!(shape("host-17/night-9"), shape("host-18/night-9"));
+        for key in ["db", "uid/2027-01-04/1001", "home/jan/2027-01-04", "db/jan/2027-01-04T03:00", "ct/101/20270104"] {
+            assert_eq!(shape(key), None, "{key}");
         }
     }
 

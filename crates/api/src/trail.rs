@@ -13,6 +13,8 @@ use crate::{Facts, Key, Kind, Serial, Series};
 pub const MAX_STEPS: usize = 8;
 /// The mark of a prefix stands for its first folders, so that a key has few to ask about.
 const MARKED_FOLDERS: usize = 4;
+/// Likewise for a prefix that ends within a name, as `web1-` does.
+const MARKED_SEPARATORS: usize = 4;
 
 /// The [`Facts::place`] of the directory at this path on this machine, for a backup that leaves out what `scope` says.
 pub fn place_of(machine: &[u8], path: &[u8], scope: &[u8]) -> [u8; 16] {
@@ -23,11 +25,11 @@ pub fn place_of(machine: &[u8], path: &[u8], scope: &[u8]) -> [u8; 16] {
 }
 
 /// Names a trail within a domain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Trail {
     Series(Series),
-    /// See [`Facts::place`].
+    /// See [`Facts::place`]. A hash of another name stands for each of the other kinds of trail.
     Place([u8; 16]),
 }
 
@@ -43,6 +45,48 @@ impl Trail {
         [path, place].map(Self::Place)
     }
 
+    /// All that a version is noted in. `series` is `None` if its writer has stated none.
+    pub fn all_of(key: &Key, series: Option<&Series>, facts: &Facts, token: Serial) -> Vec<Self> {
+        // The versions of a single key need no trail.
+        let series = series.cloned().or(Some(Series::of(key, facts.kind)).filter(|series| series.as_key() != key));
+        let mut all = Vec::from_iter(series.map(Self::Series));
+        all.extend(facts.place.into_iter().flat_map(Self::both_of));
+        if facts.seal.is_some() {
+            all.extend(Self::of_shape(key));
+            all.extend(Self::of_folder(key).filter(|_| facts.origin.is_some()));
+        }
+        if facts.has_mounts_and_no_place() {
+            all.extend(Self::both_without_place(key, token));
+        }
+        all
+    }
+
+    /// The sealed backups whose keys have this one's [shape](Key::shape).
+    pub fn of_shape(key: &Key) -> Option<Self> {
+        key.shape().map(|shape| Self::named("gridvault trail of a shape", shape.as_bytes()))
+    }
+
+    /// The sealed versions in this key's first folder, or with its first word, of whose token no prefix is known.
+    pub fn of_folder(key: &Key) -> Option<Self> {
+        let key = key.as_str();
+        let end = key.find('/').or_else(|| key.find(|c: char| !c.is_alphanumeric()))?;
+        Some(Self::named("gridvault trail of a folder", &key.as_bytes()[..end]))
+    }
+
+    /// The directories with mounts of clients that were too old to state a place: this token's, and those beside this key.
+    pub fn both_without_place(key: &Key, token: Serial) -> [Self; 2] {
+        let folder = key.as_str().rsplit_once('/').map_or("", |(folder, _)| folder);
+        [
+            Self::named("gridvault trail of a token, without places", &token.0.to_le_bytes()),
+            Self::named("gridvault trail of a folder, without places", folder.as_bytes()),
+        ]
+    }
+
+    fn named(context: &str, name: &[u8]) -> Self {
+        let hash = blake3::derive_key(context, name);
+        Self::Place(std::array::from_fn(|at| hash[at]))
+    }
+
     pub fn homes(&self, domain: Domain) -> Homes {
         let (context, name) = match self {
             Self::Series(series) => ("gridvault trail of a series", series.as_str().as_bytes()),
@@ -53,7 +97,8 @@ impl Trail {
 }
 
 /// The three addresses at which a trail is kept, or the mark of a token that has sealed. Writers and readers each need
-/// two, so a reader meets every write, and one supernode that is down stops neither.
+/// two, so a reader meets every write, and one supernode that is down stops neither. A home that has been abandoned has
+/// forgotten its writes, and is not one of a reader's two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Homes(pub [Address; 3]);
 
@@ -82,22 +127,26 @@ impl Homes {
 
     /// Where it is marked that some token with this prefix has sealed.
     pub fn of_prefix(domain: Domain, prefix: &str) -> Self {
+        if let Some(name) = cuts_within_names(prefix).find(|cut| *cut == prefix) {
+            return Self::of_marked_name(domain, name);
+        }
         let mut folders = Vec::from_iter(prefix.split('/'));
         if !prefix.ends_with(char::is_alphanumeric) {
             folders.pop();
         }
         folders.truncate(MARKED_FOLDERS);
-        Self::of_folders(domain, &folders)
+        Self::of_marked_name(domain, &folders.join("/"))
     }
 
     /// They include [`Self::of_prefix`] for each prefix that `key` is under.
     pub fn of_prefixes_over(domain: Domain, key: &Key) -> Vec<Self> {
         let folders = Vec::from_iter(key.as_str().split('/').take(MARKED_FOLDERS));
-        (0..=folders.len()).map(|depth| Self::of_folders(domain, &folders[..depth])).collect()
+        let whole = (0..=folders.len()).map(|depth| Self::of_marked_name(domain, &folders[..depth].join("/")));
+        whole.chain(cuts_within_names(key.as_str()).map(|cut| Self::of_marked_name(domain, cut))).collect()
     }
 
-    fn of_folders(domain: Domain, folders: &[&str]) -> Self {
-        Self::of("gridvault prefix that seals", &[&domain.0.to_le_bytes(), folders.join("/").as_bytes()].concat())
+    fn of_marked_name(domain: Domain, name: &str) -> Self {
+        Self::of("gridvault prefix that seals", &[&domain.0.to_le_bytes(), name.as_bytes()].concat())
     }
 
     /// They lie in different quarters of the address space.
@@ -109,6 +158,12 @@ impl Homes {
             Address(home)
         }))
     }
+}
+
+/// The first beginnings of `text` that end in a separator other than `/`.
+fn cuts_within_names(text: &str) -> impl Iterator<Item = &str> {
+    let separators = text.match_indices(|c: char| !c.is_alphanumeric() && c != '/').take(MARKED_SEPARATORS);
+    separators.map(|(at, separator)| &text[..at + separator.len()])
 }
 
 /// Whose sealed backups suggest that a plain one has forgotten its secret.
@@ -188,10 +243,11 @@ mod tests {
         let asks = |key: &str, prefix| {
             Homes::of_prefixes_over(Domain(1), &key.parse().unwrap()).contains(&Homes::of_prefix(Domain(1), prefix))
         };
-        for key in ["web1", "web1/db-17/night-9", "/a//b-/c/d/e/f.1", "é-ü/ß"] {
+        for key in ["web1", "web1/db-17/night-9", "/a//b-/c/d/e/f.1", "é-ü/ß", "a-b-c-d-e-f/g-"] {
             let prefixes = (0..=key.len()).filter_map(|end| key.get(..end)).filter(|it| crate::is_under(key, it));
             prefixes.for_each(|prefix| assert!(asks(key, prefix), "{key} under {prefix}"));
         }
+        assert!(!asks("web2-db", "web1-") && !asks("a/web2-db", "a/web1-"));
         assert!(!asks("web10/db", "web1") && !asks("web1/db", "web2/") && !asks("web1/db", "web1/etc/"));
     }
 }

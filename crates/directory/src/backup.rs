@@ -186,6 +186,7 @@ impl Backup<'_> {
         };
         let mut expected = Expected::default();
         if self.options.put.refuse_empty {
+            expected.covered = Some(Default::default());
             let at_hand = previous.as_ref().ok().and_then(Option::as_ref);
             let adding = async {
                 let earlier = Predecessors::find(&reads.client, self.key, self.path, self.options, &bases).await?;
@@ -268,6 +269,8 @@ impl Backup<'_> {
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
         scanned.problems.extend(missing);
+        let check = move || Ok((mount_points.check_origins(&mut scanned, above)?, scanned, mount_points));
+        let (origins, mut scanned, mount_points) = blocking(check).await?;
         if mount_points.is_place_unknown {
             let what = "its mounts are compared only with its series, since supernodes are down, so no older version is \
                         deleted for it";
@@ -291,7 +294,7 @@ impl Backup<'_> {
         };
         let options = PutOptions {
             kind: gridvault_api::Kind::Directory,
-            metadata: trust.into_metadata().into(),
+            metadata: [trust.into_metadata(), origins].concat().into(),
             // The next backup of this path must look past one that has not been compared with the last.
             place: (!mount_points.is_place_unknown).then(|| place_of(self.path, self.options)),
             is_unproved: self.options.put.is_unproved || mount_points.is_place_unknown,

@@ -6,10 +6,10 @@ use std::{
     os::fd::{AsFd, OwnedFd},
 };
 
-use gridvault_os::is_btrfs_snapshot;
+use gridvault_os::{Mounts, is_btrfs_snapshot};
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxAttributes, StatxFlags, makedev, statx};
 
-use crate::cursor::open;
+use crate::{cursor::open, mount_sources::Origin};
 
 /// The device and the mount of the backup's top.
 #[derive(Clone, Copy)]
@@ -81,4 +81,13 @@ pub(crate) fn steps_to_mount_point(top: &OwnedFd) -> Option<u8> {
         mount_at_a_glimpse(top, ".".as_ref()).filter(|own| Some(*own) != mount_at_a_glimpse(top, "/".as_ref()))?;
     let mut above = (0..).map_while(|steps| Some((steps, mount_at_a_glimpse(top, "../".repeat(steps + 1).as_ref())?)));
     above.find(|(_, mount)| *mount != own).and_then(|(steps, _)| steps.try_into().ok())
+}
+
+/// Tells the origin of a mount by its id.
+pub(crate) fn origins_of_mounts() -> impl Fn(u64) -> Option<Origin> {
+    let mounts = Mounts::read();
+    move |mount| {
+        let (depth, is_of_root) = mounts.origin_of(mount)?;
+        Some(Origin { depth: depth.try_into().unwrap_or(u8::MAX), is_of_root })
+    }
 }

@@ -33,6 +33,7 @@ mod mend;
 #[cfg(target_os = "linux")]
 mod metadata;
 mod mount_points;
+mod mount_sources;
 #[cfg(target_os = "linux")]
 mod moves;
 mod names;

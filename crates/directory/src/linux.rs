@@ -8,7 +8,7 @@ use rustix::fs::{Advice, fadvise, fstat};
 
 use crate::{BackupOptions, inventory::Inventory, read::open_to_read};
 pub(crate) use crate::{
-    boundary::steps_to_mount_point,
+    boundary::{origins_of_mounts, steps_to_mount_point},
     cursor::{Cursor, open_top},
 };
 

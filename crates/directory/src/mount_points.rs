@@ -17,6 +17,7 @@ use crate::{
     BackupOptions, Problem, Result, Severity,
     inventory::Inventory,
     items::Item,
+    mount_sources::{Origins, path_above},
     predecessors::Predecessors,
     reuse::Previous,
     spooled::Spooled,
@@ -33,10 +34,12 @@ pub(crate) struct Expected {
     paths: BTreeSet<PathBuf>,
     /// How many folders above the top the mount point that holds it lies, unless that is `/` or the top itself.
     pub above: Option<u8>,
+    origins: Origins,
     /// Of a backup by release 0.2.0, which did not record that, but did record the top's volume.
     without_above: Option<Trust>,
-    /// All the earlier backups were looked for, and each has its [`gridvault_api::Facts::mounts`].
-    pub names_its_mounts: bool,
+    /// The [`gridvault_api::Facts::mounts`] of the earlier backups, and those that they cover. `None` if one has none, or if
+    /// they are not looked for.
+    pub covered: Option<BTreeSet<u64>>,
     /// No earlier backup was found.
     pub is_first: bool,
     /// The last backup of the same machine and path is out of reach, though that of the series is not.
@@ -50,12 +53,19 @@ impl Expected {
     pub async fn add(&mut self, client: &Client, earlier: &Predecessors, previous: Option<&Previous>) -> Result<()> {
         self.is_place_unknown = earlier.is_place_unknown;
         self.is_first = earlier.roots.is_empty() && earlier.above.is_none();
-        self.names_its_mounts = earlier.roots.iter().all(|root| root.facts.mounts.is_some());
+        let with_mounts = earlier.roots.iter().map(|root| &root.facts).filter(|facts| facts.may_have_mounts());
+        let covered = with_mounts.flat_map(|facts| facts.covered_mounts().iter().chain(&facts.mounts)).copied();
+        self.covered = earlier.roots.iter().all(|root| root.facts.mounts.is_some()).then(|| covered.collect());
         // Nothing shows who wrote a plain version, but it can only add a doubt.
         let plain = client.with_sealing(None);
         let reader = |root: &Root| if root.facts.seal.is_none() { &plain } else { client };
         let above = earlier.roots.iter().map(|root| root.facts.mount_above).chain(earlier.above);
         self.above = above.filter(|steps| *steps > 0).chain(self.above).min();
+        earlier
+            .roots
+            .iter()
+            .filter_map(|root| reader(root).metadata_to_build_on(root))
+            .for_each(|it| self.origins.add(&it));
         for root in earlier.roots.iter().filter(|root| !root.facts.has_no_mounts) {
             if let Some(trust) = Trust::of(reader(root), root).filter(Trust::has_no_place) {
                 self.without_above = Some(trust);
@@ -70,6 +80,20 @@ impl Expected {
             }
         }
         Ok(())
+    }
+
+    /// Records as missing each mount that shows a folder beneath its disk. Returns what the root's metadata is to end with.
+    /// `above` is that of the mount which holds the top now.
+    pub fn check_origins(&self, scanned: &mut Inventory, above: Option<u8>) -> io::Result<Vec<u8>> {
+        let points = self.paths.iter().cloned().chain(self.above.map(path_above)).collect();
+        let (next, beneath) = self.origins.check(scanned, &points, above)?;
+        for path in beneath {
+            let why = "its mount shows another folder than it did, as a bind mount does whose disk is missing";
+            let (path, what) =
+                if self.paths.contains(&path) { (path, MISSING) } else { (PathBuf::new(), MISSING_ABOVE) };
+            scanned.problems.extend([Problem::new(Severity::Gap, &path, what), Problem::warning(&path, why)]);
+        }
+        Ok(next.to_bytes())
     }
 
     /// If the top's volume is not the one that release 0.2.0 saw, a mount nearer than the one `found` may have failed since.
@@ -90,7 +114,13 @@ fn name(path: &Path) -> Vec<u8> {
     [b"/", path.as_os_str().as_encoded_bytes(), &[0]].concat()
 }
 
-pub(crate) fn name_of_all(mounts: &HashSet<PathBuf>) -> Vec<u8> {
+/// A name for the mounts that are `present` or missing. It stays the same while one is away.
+pub(crate) fn name_with_missing(problems: &[Problem], present: &HashSet<PathBuf>) -> Vec<u8> {
+    let missing = problems.iter().filter(|problem| problem.what == MISSING).map(|it| relative(it).to_owned());
+    name_of_all(&present.iter().cloned().chain(missing).collect())
+}
+
+fn name_of_all(mounts: &HashSet<PathBuf>) -> Vec<u8> {
     [b'!'].into_iter().chain(BTreeSet::from_iter(mounts).into_iter().flat_map(|it| name(it))).collect()
 }
 

@@ -81,6 +81,11 @@ impl Top {
     }
 }
 
+/// There are no bind mounts.
+pub(crate) fn origins_of_mounts() -> impl Fn(u64) -> Option<crate::mount_sources::Origin> {
+    |_| None
+}
+
 /// No mount above the top is known, so none is missed.
 pub(crate) fn steps_to_mount_point(_: &Top) -> Option<u8> {
     None

@@ -8,7 +8,7 @@ use futures::{
     TryStreamExt,
     future::{try_join, try_join_all},
 };
-use gridvault_api::{Doubt, Key, Root, Steps, Trail};
+use gridvault_api::{Doubt, Key, Mounts, Root, Steps, Trail};
 use gridvault_client::{Client, Error, Result};
 
 use crate::{
@@ -41,17 +41,31 @@ impl Predecessors {
         let of_series = at_hand.iter().copied().filter(|root| belongs(root)).cloned().collect();
         let mut series = Self::along(client, &steps, of_series, belongs).await?;
         // The key may have been of another series so far, and its versions are the ones that `--replace` deletes.
-        if series.last_checked().is_none() {
+        if !series.has_checked() {
             series.roots.extend(own.iter().filter(|it| !belongs(it)).cloned());
         }
         if put.series.is_some() {
             return Ok(series);
         }
-        let has_series = series.last_checked().is_some();
+        let has_series = series.has_checked();
         let trails = Trail::both_of(place_of(top, options));
-        match try_join_all(trails.map(|trail| Self::of_place(client, trail, top, &at_hand, has_series))).await {
-            Err(Error::TimedOut(_)) if has_series => Ok(Self { is_place_unknown: true, ..series }),
-            places => Ok(places?.into_iter().fold(series, Self::and)),
+        let places = try_join_all(trails.map(|trail| Self::of_place(client, trail, top, &at_hand, has_series))).await;
+        let found = match places {
+            Err(Error::TimedOut(_)) if has_series => return Ok(Self { is_place_unknown: true, ..series }),
+            places => places?.into_iter().fold(series, Self::and),
+        };
+        if !found.roots.is_empty() || found.above.is_some() {
+            return Ok(found);
+        }
+        // A backup from before disk format 12 is in no trail of a place.
+        let look = async |trail| {
+            let steps = client.trail(trail).await?;
+            Self::follow(client, &steps, Vec::new(), |root| is_old_and_of(client, root, top)).await
+        };
+        match try_join_all(Trail::both_without_place(key, options.token.unwrap_or_default()).map(look)).await {
+            // They are mostly other machines'. A backup that has not been compared with one does not displace it.
+            Err(Error::TimedOut(_)) => Ok(found),
+            old => Ok(old?.into_iter().fold(found, Self::and)),
         }
     }
 
@@ -63,52 +77,83 @@ impl Predecessors {
 
     async fn of_place(client: &Client, trail: Trail, top: &Path, at_hand: &[&Root], has_series: bool) -> Result<Self> {
         let of_place = client.trail(trail.clone()).await?;
-        // A backup from before disk format 12 has its place only in its metadata, and is in no such trail.
         let is_here = |root: &Root| match root.facts.place {
             Some(place) => Trail::both_of(place).contains(&trail),
-            None => !root.facts.is_unproved && Trust::of(client, root).is_some_and(|trust| trust.is_of(top)),
+            None => is_old_and_of(client, root, top),
         };
         // Another job may back this directory up with another secret. It counts only if nothing else is known.
         let is_readable = |root: &Root| is_here(root) && (root.facts.seal.is_none() || client.unseal(root).is_ok());
         let at_hand = Vec::from_iter(at_hand.iter().copied().filter(|root| is_readable(root)).cloned());
         let found = Self::along(client, &of_place, at_hand, is_readable).await?;
-        if !has_series && found.last_checked().is_none() && of_place.0.iter().any(|(_, it)| it.is_sealed) {
+        if !has_series && !found.has_checked() && of_place.0.iter().any(|(_, it)| it.is_sealed) {
             return Self::along(client, &of_place, Vec::new(), is_here).await;
         }
         Ok(found)
     }
 
-    /// Follows a trail until no step can be later than what has been found. `roots` are at hand.
+    /// Like [`Self::follow`], but fails if the trail has had backups with mounts, and none is left to tell which.
     async fn along(client: &Client, steps: &Steps, roots: Vec<Root>, belongs: impl Fn(&Root) -> bool) -> Result<Self> {
-        let directories = Vec::from_iter(steps.0.iter().filter_map(|(time, it)| Some((*time, &it.key, it.mounts?))));
-        let mut found = Self { roots, ..Self::default() };
-        for &(time_ms, key, mounts) in &directories {
-            if found.last_checked().is_some_and(|root| root.time_ms >= time_ms) {
+        let found = Self::follow(client, steps, roots, belongs).await?;
+        let directories = Vec::from_iter(steps.0.iter().filter_map(|(_, it)| Some((&it.key, it.mounts?))));
+        if found.has_checked() || found.above.is_some() || directories.iter().all(|it| it.1 == Mounts::default()) {
+            return Ok(found);
+        }
+        // Whoever has deleted all the backups that there were has begun anew. Nobody has deleted those that are lost.
+        let abandoned = if steps.is_full() { Vec::new() } else { client.abandoned().await? };
+        if !steps.is_full() && !directories.iter().any(|(key, _)| abandoned.iter().any(|it| it.had(key))) {
+            return Ok(found);
+        }
+        if directories.iter().any(|(_, mounts)| mounts.within) {
+            let why = "all the earlier backups that the grid remembers are deleted, lost or unchecked";
+            return Err(Error::Broken(why.into()));
+        }
+        Ok(Self { above: directories.first().map(|(_, mounts)| mounts.above), ..found })
+    }
+
+    /// Follows a trail until no step can be later than what has been found. `roots` are at hand.
+    async fn follow(client: &Client, steps: &Steps, roots: Vec<Root>, belongs: impl Fn(&Root) -> bool) -> Result<Self> {
+        // No wall clock dates a step. But a step may be that of a backup which failed, and left its key's older version.
+        let step_ms = |root: &Root| steps.0.iter().find(|(_, step)| step.key == root.key).map(|(time_ms, _)| *time_ms);
+        let when = |root: &Root| {
+            let own_ms = if root.is_copy() { root.time_ms } else { root.time_ms.max(root.arrived_ms) };
+            own_ms.min(step_ms(root).unwrap_or(u64::MAX))
+        };
+        let last_checked = |roots: &[Root]| roots.iter().filter(|it| is_checked(it)).max_by_key(|it| when(it)).cloned();
+        let since_last_checked = |mut roots: Vec<Root>| {
+            if let Some(last) = last_checked(&roots) {
+                roots.retain(|root| root.key == last.key || when(root) > when(&last));
+            }
+            roots
+        };
+        let (mut found, others): (Vec<_>, Vec<_>) = roots.into_iter().partition(|root| step_ms(root).is_some());
+        let (mut above, mut reached_ms) = (None, 0);
+        for (time_ms, key, mounts) in steps.0.iter().filter_map(|(time, it)| Some((*time, &it.key, it.mounts?))) {
+            if last_checked(&found).is_some_and(|root| when(&root) >= time_ms) {
                 break;
             }
             match last_of_key(client, key, &belongs).await {
                 Err(Error::TimedOut(_)) if !mounts.within => {
-                    found.roots.retain(|root| root.time_ms > time_ms);
-                    return Ok(Self { above: Some(mounts.above), ..found });
+                    found.retain(|root| when(root) > time_ms);
+                    (above, reached_ms) = (Some(mounts.above), time_ms);
+                    break;
                 }
-                roots => found.roots.extend(roots?),
+                roots => found.extend(roots?),
             }
         }
-        match found.last_checked().cloned() {
-            Some(last) => found.roots.retain(|root| root.key == last.key || root.time_ms > last.time_ms),
-            None if !steps.is_full() => {}
-            None if directories.iter().any(|(.., mounts)| mounts.within) => {
-                let why = "all the earlier backups that the grid remembers are deleted or unchecked";
-                return Err(Error::Broken(why.into()));
-            }
-            None => found.above = directories.first().map(|(.., mounts)| mounts.above),
-        }
-        Ok(found)
+        // Only its date says that a version which the trail lacks is later, so it can add mounts and take none away.
+        let reached_ms = last_checked(&found).map_or(reached_ms, |root| when(&root));
+        let others = others.into_iter().filter(|root| when(root) >= reached_ms).collect();
+        Ok(Self { roots: [found, others].map(since_last_checked).concat(), above, ..Self::default() })
     }
 
-    fn last_checked(&self) -> Option<&Root> {
-        self.roots.iter().filter(|root| is_checked(root)).max_by_key(|root| root.time_ms)
+    fn has_checked(&self) -> bool {
+        self.roots.iter().any(is_checked)
     }
+}
+
+/// Whether it is a backup of `top` by a client that noted its place only in its metadata.
+fn is_old_and_of(client: &Client, root: &Root, top: &Path) -> bool {
+    root.facts.place.is_none() && !root.facts.is_unproved && Trust::of(client, root).is_some_and(|it| it.is_of(top))
 }
 
 fn is_checked(root: &Root) -> bool {

@@ -1,6 +1,6 @@
 //! Adds the steps that a supernode owes to [trails](gridvault_api::Trail): those that a gateway could not add, and once those of
 //! its roots from before disk format 12, whose tokens it also marks, and to whose mounts it leaves hints. The grid is not
-//! settled until all are added.
+//! settled until all are added. After an abandonment, it also tells the homes that have forgotten its roots.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,15 +11,14 @@ use std::{
 use futures::{StreamExt, stream};
 use gridvault_api::{Grant, Homes, MAX_STEPS, Result, Root, Serial, Stems, Step, Trail};
 use gridvault_block::Domain;
-use gridvault_protocol::state::{Hint, Owed, State, TrailChange};
+use gridvault_protocol::{
+    map::Map,
+    state::{Hint, Owed, State, TrailChange},
+};
 use gridvault_wire::trails::NewStep;
 use tokio::time::sleep;
 
-use crate::{
-    Node,
-    gateway::{Gateway, is_found_only_by_hints},
-    leader::Leader,
-};
+use crate::{Node, gateway::Gateway, leader::Leader};
 
 const AT_ONCE: usize = 64;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -27,8 +26,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 enum Note {
     /// A root does not tell its token's prefix, so the whole domain is marked.
     Sealer(Domain, Serial),
-    SealedCopy(Domain),
-    Plain(Serial),
+    Mark(Homes),
     Hint(Domain, Hint),
     Step(Domain, Trail, NewStep),
 }
@@ -52,7 +50,18 @@ impl Node {
                 sleep(PAUSE).await;
             }
         };
-        futures::join!(carrying_over, paying);
+        let refilling = async {
+            let mut done = 0;
+            loop {
+                // A later term does it again, for as long as the abandonment has left traces.
+                let is_due = |map: &Map| map.abandonments.all().len() > done && map.lacks_abandoned_blocks();
+                let (map, state) = (self.map.wait_until(is_due).await, leader.open_state().await);
+                done = map.abandonments.all().len();
+                let notes = self.host.compute_bulk(move || forgotten_notes(&state, &map)).await;
+                stream::iter(notes).for_each_concurrent(AT_ONCE, |note| self.insist_on(note)).await;
+            }
+        };
+        futures::join!(carrying_over, paying, refilling);
     }
 
     async fn try_to_pay(self: &Arc<Self>, leader: &Leader, Hint { stem, token, time_ms, key: owed }: Hint<Owed>) {
@@ -77,23 +86,25 @@ impl Node {
         let gateway = |domain| Gateway::new(self, Grant::retention(domain), None);
         match note {
             Note::Sealer(domain, token) => gateway(*domain).trails().mark(*token).await,
-            Note::SealedCopy(domain) => gateway(*domain).trails().set(Homes::of_prefix(*domain, "")).await,
-            Note::Plain(token) => gateway(Domain::SHARED).trails().set(Homes::of_plain_token(*token)).await,
+            Note::Mark(homes) => gateway(Domain::SHARED).trails().set(*homes).await,
             Note::Hint(domain, hint) => gateway(*domain).add_hint(hint.stem, &hint.key, hint.time_ms).await,
             Note::Step(domain, trail, step) => gateway(*domain).trails().add(trail, step).await,
         }
     }
 }
 
+/// The tokens that have written the supernode's roots, each with its domain, and with whether it has sealed.
+fn writers(state: &State) -> BTreeSet<(Domain, Serial, bool)> {
+    let originals = state.roots.keeping().filter(|root| !root.is_copy());
+    originals.map(|root| (root.domain, root.token, root.facts.seal.is_some())).collect()
+}
+
 fn notes_of(state: &State) -> Vec<Note> {
-    let backups = state.roots.keeping().filter(|root| root.facts.seal.is_some() || !root.is_copy());
-    let writers = BTreeSet::from_iter(backups.map(|it| (it.domain, it.token, it.facts.seal.is_some(), it.is_copy())));
-    let marks = writers.into_iter().map(|(domain, token, is_sealed, is_copy)| match (is_sealed, is_copy) {
-        (true, false) => Note::Sealer(domain, token),
-        (true, true) => Note::SealedCopy(domain),
-        (false, _) => Note::Plain(token),
+    let marks = writers(state).into_iter().map(|(domain, token, is_sealed)| match is_sealed {
+        true => Note::Sealer(domain, token),
+        false => Note::Mark(Homes::of_plain_token(token)),
     });
-    let mut with_mounts = Vec::from_iter(state.roots.live().filter(|root| is_found_only_by_hints(root)));
+    let mut with_mounts = Vec::from_iter(state.roots.live().filter(|root| root.facts.has_mounts_and_no_place()));
     with_mounts.sort_by_key(|root| root.time_ms);
     let under_stems = with_mounts
         .into_iter()
@@ -101,18 +112,42 @@ fn notes_of(state: &State) -> Vec<Note> {
     let hints = BTreeMap::from_iter(under_stems).into_iter().map(|(stem, root)| {
         Note::Hint(root.domain, Hint { stem, token: root.token, time_ms: root.time_ms, key: root.key.clone() })
     });
-    let mut series = BTreeMap::<_, Vec<&Root>>::new();
-    for root in state.roots.live().filter(|root| *root.series.as_key() != root.key) {
-        series.entry((root.domain, &root.series)).or_default().push(root);
+    marks.chain(hints).chain(last_steps(state, trails_of)).collect()
+}
+
+/// What the roots tell of the marks and trails that may have lost every copy, since two of their homes have been abandoned.
+fn forgotten_notes(state: &State, map: &Map) -> Vec<Note> {
+    let is_lost = |homes: &Homes| homes.0.iter().filter(|it| map.abandonments.include(it)).count() >= Homes::QUORUM;
+    let marks = writers(state).into_iter().map(|(_, token, is_sealed)| match is_sealed {
+        true => Homes::of_token(token),
+        false => Homes::of_plain_token(token),
+    });
+    let lost_trails = |root: &Root| {
+        let mut trails = trails_of(root);
+        trails.retain(|trail| is_lost(&trail.homes(root.domain)));
+        trails
+    };
+    marks.filter(is_lost).map(Note::Mark).chain(last_steps(state, lost_trails)).collect()
+}
+
+fn trails_of(root: &Root) -> Vec<Trail> {
+    let series = Some(&root.series).filter(|series| *series.as_key() != root.key);
+    Trail::all_of(&root.key, series, &root.facts, root.token)
+}
+
+/// The steps of the last versions in each of their `trails`.
+fn last_steps(state: &State, trails: impl Fn(&Root) -> Vec<Trail>) -> Vec<Note> {
+    let mut all = BTreeMap::<_, Vec<&Root>>::new();
+    for root in state.roots.live().filter(|root| Step::of(&root.key, &root.facts).is_some()) {
+        trails(root).into_iter().for_each(|trail| all.entry((root.domain, trail)).or_default().push(root));
     }
-    let steps = series.into_values().flat_map(|mut roots| {
+    let steps = all.into_iter().flat_map(|((domain, trail), mut roots)| {
         roots.sort_by_key(|root| std::cmp::Reverse(root.time_ms));
-        roots.into_iter().take(MAX_STEPS).filter_map(|root| {
+        roots.into_iter().take(MAX_STEPS).filter_map(move |root| {
             // Steps arrive in any order, so one that lowers a guard may come before the one that raised it.
             let (step, time_ms) = (Step::of(&root.key, &root.facts)?, Some(root.time_ms));
-            let step = NewStep { step, token: root.token, time_ms, may_begin: true };
-            Some(Note::Step(root.domain, Trail::Series(root.series.clone()), step))
+            Some(Note::Step(domain, trail.clone(), NewStep { step, token: root.token, time_ms, may_begin: true }))
         })
     });
-    marks.chain(hints).chain(steps).collect()
+    steps.collect()
 }

@@ -48,6 +48,16 @@ impl Mounts {
         self.line_of(mount)?.rsplit(' ').nth(1)
     }
 
+    /// How many folders below its file system's top the mount begins, and whether that is the file system of `/`.
+    pub fn origin_of(&self, mount: u64) -> Option<(usize, bool)> {
+        // The fields begin with the mount's id, its parent's, the device, its root in the file system, and its mount point.
+        let mut fields = self.line_of(mount)?.split(' ').skip(2);
+        let (device, root) = (fields.next()?, fields.next()?);
+        let of_root = self.0.lines().rfind(|line| line.split(' ').nth(4) == Some("/"));
+        let depth = root.trim_end_matches("//deleted").split('/').filter(|name| !name.is_empty()).count();
+        Some((depth, of_root.and_then(|line| line.split(' ').nth(2)) == Some(device)))
+    }
+
     fn line_of(&self, mount: u64) -> Option<&str> {
         let start = format!("{mount} ");
         self.0.lines().find(|line| line.starts_with(&start))

@@ -134,6 +134,20 @@ fn a_step_that_wrong_clocks_have_dated_ahead_hides_no_later_one() {
 }
 
 #[test]
+fn no_trail_ages_by_clocks_that_have_jumped() {
+    const YEARS_MS: i64 = 730 * 86_400_000;
+    let (grid, by) = (SimGrid::new(7, Shape::default()), token(100));
+    for (name, error_ms) in [("right", 0), ("ahead", YEARS_MS), ("behind", -YEARS_MS), ("mended", 0)] {
+        grid.set_clock_error(&grid.nodes(), error_ms);
+        put(&grid, &by, true, &format!("{name}/2027-01-01"));
+        grid.collect();
+    }
+    for name in ["right", "ahead", "behind"] {
+        assert_eq!(steps(&grid, &by, &format!("{name}/*")), Ok(vec![(format!("{name}/2027-01-01"), true)]));
+    }
+}
+
+#[test]
 fn trails_and_marks_survive_checkpoints_splits_failovers_and_a_blackout() {
     let mut shape = Shape::default();
     shape.settings.split_at_bytes = 60_000;
@@ -160,6 +174,7 @@ fn trails_and_marks_survive_checkpoints_splits_failovers_and_a_blackout() {
 fn a_new_token_learns_of_a_sealer_over_its_key_whichever_home_is_lacking_and_an_old_one_goes_on() {
     let (grid, old) = (SimGrid::new(7, Shape::default()), token(100));
     assert_eq!(sealer_before(&grid, &old, "web/night-1"), Ok(None));
+    put(&grid, &old, false, "web/night-1");
     put(&grid, &Grant { prefix: "web/".into(), ..token(101) }, true, "web/night-2");
     grid.blackout();
     grid.settle();

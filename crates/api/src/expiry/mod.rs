@@ -45,7 +45,7 @@ pub struct Judge {
     pub now_ms: u64,
     /// Says when hours and days begin.
     pub zone: TimeZone,
-    /// Whether a date alone may tell which of two keys is the newer, or of two grids' versions.
+    /// Whether a date alone may tell which of two keys is the newer.
     pub trusts_dates: bool,
     /// Whether to do without the [`PROBATION`], and so without word from a copy's source.
     pub trusts_appends: bool,
@@ -149,7 +149,7 @@ impl Grade {
             (root.is_delete_marker(), Self::DELETE_MARKER),
         ];
         let mounts = match &root.facts.missing_mounts[..] {
-            _ if !matches!(root.facts.doubt, Some(Doubt::MountMissing | Doubt::MountUnchecked)) => Mounts::All,
+            _ if !root.facts.may_lack_a_mount() => Mounts::All,
             [] => Mounts::Unknown,
             missing => Mounts::AllBut(std::array::from_fn(|place| missing[place % missing.len()])),
         };
@@ -351,7 +351,7 @@ impl Judge {
         read(periods, &guarded, as_written(), Reason::DoubtfulDate);
         read(periods, &earliest, as_written(), Reason::DoubtfulDate);
         read(Policy { within, ..Policy::default() }, &latest, as_written(), Reason::DoubtfulDate);
-        for places in without_rivals(series).into_iter().filter(|_| !self.trusts_dates) {
+        for places in without_rivals(series) {
             read(self.policy, series, places, Reason::UnknownOrder);
         }
         if has_several_keys {

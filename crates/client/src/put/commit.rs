@@ -97,12 +97,17 @@ impl Commit<'_> {
             return Err(invalid(why));
         }
         match newest {
-            Some(newest) if replace => Ok(self.last_to_replace(newest).boxed().await?.map(Deletion::Through)),
+            Some(newest) if replace => {
+                let last = self.last_to_replace(newest).boxed().await?;
+                let last = last.map(|last| last.min(*options.replaces_through.get().unwrap_or(&last)));
+                Ok(last.filter(|last| last.0 > 0).map(Deletion::Through))
+            }
             _ => Ok(None),
         }
     }
 
-    /// A backup that began after this one has newer data, though it ended first. A date in the future tells nothing.
+    /// A backup that began after this one has newer data, though it ended first. It may have ended before this one
+    /// could ask what its key had. A date in the future tells nothing.
     async fn last_to_replace(&self, newest: Root) -> Result<Option<api::Version>> {
         let Backup { session, key, options, .. } = self.backup;
         let Some(started) = options.started else { return Ok(Some(newest.version)) };

@@ -77,7 +77,10 @@ pub struct PutOptions {
     /// Off by default, since it costs a call that reads twelve clocks; the version is then dated by its end. Set it for
     /// backups that may last past midnight (journal 1002). The cost was not measured.
     pub began: Arc<OnceLock<SignedTime>>,
-    /// When this backup began. `replace` then spares the versions that began later.
+    /// With `replace`: the key's newest version when the backup began, or version 0. Those that have come since are spared,
+    /// since no clock proves that they began earlier. It may be filled while the backup runs.
+    pub replaces_through: Arc<OnceLock<Version>>,
+    /// When this backup began. `replace` then also spares the versions that are dated as having begun later.
     ///
     /// Off by default, since it costs a call that reads twelve clocks. Set it if backups of one key may overlap, as the
     /// command line does (journal 2407).

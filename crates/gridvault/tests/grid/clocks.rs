@@ -90,3 +90,18 @@ fn a_version_that_was_dated_wrongly_neither_expires_early_nor_is_passed_over() {
     assert!(said.contains("version 2") && said.contains("a clock was wrong"), "{said}");
     assert_eq!(grid.shell("gridvault get ahead --at $(cat after-3)").succeeds().stdout, b"3\n");
 }
+
+#[test]
+fn a_slow_backup_replaces_none_that_began_after_it_whatever_the_clocks_said() {
+    let grid = grid_with_a_time_server("now");
+    for (key, error) in [("ahead", "1 hour"), ("behind", "1 hour ago")] {
+        let slow = "head -c 20M /dev/urandom; touch begun; until test -e go; do sleep 0.1; done";
+        grid.shell(&format!(
+            "set -e; rm -f begun go; gridvault put {key} -- echo old; gridvault put {key} --replace -- sh -c '{slow}' &
+             until test -e begun; do sleep 0.1; done
+             ./clock '{error}'; gridvault put {key} -- echo later; ./clock now; touch go; wait $!"
+        ))
+        .succeeds();
+        assert_eq!(grid.versions(key), [2, 3]);
+    }
+}

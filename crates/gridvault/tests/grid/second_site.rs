@@ -143,7 +143,7 @@ fn the_token_that_has_copied_a_set_id_program_is_not_its_writer() {
 }
 
 #[test]
-fn get_names_both_versions_if_only_a_wrong_date_says_which_is_the_newest() {
+fn a_wrong_date_of_an_older_version_puts_no_copy_behind_it() {
     let (first, second) = two_grids();
     let restart = |grid: &Grid, clock: &str| {
         grid.local("down").succeeds();
@@ -160,12 +160,7 @@ fn get_names_both_versions_if_only_a_wrong_date_says_which_is_the_newest() {
     [&first, &second].into_iter().for_each(|grid| restart(grid, "+2h"));
     let syncs = "gridvault --config second.toml sync --to first.toml && gridvault sync --to second.toml";
     first.shell(syncs).succeeds();
-    for grid in [&first, &second] {
-        let said = grid.run("get db").exits(1).stderr;
-        let named = said.split(" version ").skip(1).map(|rest| rest.split(',').next().unwrap());
-        let read = |version| get(grid, &format!("--version {version}"));
-        assert_eq!(String::from_iter(named.map(read)), "tuesday\nwednesday\n", "{said}");
-    }
+    assert_eq!([&first, &second].map(|grid| get(grid, "")), ["wednesday\n"; 2]);
     first.run("put db -- echo thursday").succeeds();
     first.shell(syncs).succeeds();
     assert_eq!([&first, &second].map(|grid| get(grid, "")), ["thursday\n"; 2]);

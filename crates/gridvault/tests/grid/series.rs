@@ -149,8 +149,8 @@ async fn a_mount_at_or_above_the_top_is_missed_after_a_backup_by_0_2_0() {
     for (new, old) in [("there", "old-there"), ("above", "old-above"), ("above", "old-at")] {
         let root = client.look_up(&new.parse().unwrap(), None).await.unwrap();
         let answers = grid.gateway().query(vec![root.address], gridvault_api::QueryIntent::Find).await.unwrap();
-        // The hash of the path comes last, as a varint.
-        let (_, before) = root.metadata.split_last().unwrap();
+        // The hash of the path is a varint. Only the origin of the one mount follows it, in 15 bytes.
+        let (_, before) = root.metadata[..root.metadata.len() - 15].split_last().unwrap();
         let metadata = root.metadata.slice(..=before.iter().rposition(|byte| *byte < 0x80).unwrap());
         let facts = Facts { has_no_mounts: false, mount_above: 0, place: None, ..root.facts };
         let retain = Retention { facts, metadata, ..Retention::of(*answers[0].receipt().unwrap()) };

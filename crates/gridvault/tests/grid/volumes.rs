@@ -291,14 +291,27 @@ fn a_mount_above_the_top_is_missed_until_it_is_back_or_that_is_accepted() {
 }
 
 #[test]
+fn a_bind_mount_whose_disk_is_missing_is_missed_at_within_and_above_the_top() {
+    let script = r#"
+        mkdir -p disk mnt/data srv/db; touch srv/conf; mount -t tmpfs none disk
+        boot() { mkdir -p mnt/data/db/sub; mount --bind mnt/data/db srv/db; date >srv/db/sub/pid; }
+        night() { for top in srv srv/db srv/db/sub; do gridvault backup $top $top --replace "$@" && echo 0 || echo $?; done; }
+        mount --bind disk mnt/data; boot; echo orders >srv/db/sub/orders; night; umount srv/db mnt/data
+        boot; night; night; gridvault restore srv/db/sub - orders --version 1; umount srv/db
+        mount --bind disk mnt/data; boot; night; umount srv/db mnt/data
+        boot; night --allow-empty; night"#;
+    assert_prints(script, "0 0 0 1 1 1 1 1 1 orders 0 0 0 0 0 0 0 0 0");
+}
+
+#[test]
 fn a_new_token_misses_the_old_ones_mount_and_secret_under_keys_with_a_time_of_day() {
     let script = r#"
         for name in old new; do gridvault token create $name --role append --out $name.toml; done; gridvault secret create secret
         mkdir -p srv/data; echo 1 >srv/motd; mount -t tmpfs none srv/data; touch srv/data/db
         gridvault --config old.toml backup srv/2027-01-03_031702 srv; umount srv/data
         gridvault --config new.toml backup srv/2027-01-04_031804 srv || echo $?
-        gridvault --config old.toml --secret secret put db/1799760600 srv/motd --series db
-        gridvault --config new.toml put db/1799847000 srv/motd --series db || echo $?"#;
+        gridvault --config old.toml --secret secret put db/1799760600 srv/motd
+        gridvault --config new.toml put db/1799847000 srv/motd || echo $?"#;
     assert_prints(script, "1 77");
 }
 
@@ -452,4 +465,22 @@ fn a_mount_is_missed_if_it_is_the_top_or_has_nothing_but_folders() {
         for key in data srv; do gridvault backup $key $key --replace || echo $?; done
         gridvault restore data - db --version 1; gridvault restore srv - data/db --version 1"#;
     assert_prints(script, "1 1 kept kept");
+}
+
+#[test]
+fn a_mount_is_not_forgotten_with_the_key_that_an_abandonment_has_lost() {
+    let grid = crate::harness::Grid::up("--nodes 24 --slots-per-node 1");
+    let is_in_second = |key: &String| key.parse::<gridvault_api::Key>().unwrap().address().0[0] >= 0x80;
+    let key = (0..).map(|number| format!("srv{number}")).find(is_in_second).unwrap();
+    let first = "mkdir -p srv/data; touch srv/motd; mount -t tmpfs none srv/data; touch srv/data/db";
+    let Some(first) = grid.shell_with_mounts(&format!("{first}; gridvault backup {key} srv")) else { return };
+    first.succeeds();
+    grid.kill(&grid.peers(1)[..6]);
+    crate::harness::wait_until("it is abandoned", || {
+        grid.run("supernode abandon 1 --accept-data-loss --timeout 5s");
+        !grid.status().abandoned.is_empty()
+    });
+    for (flag, code) in [("", 1), ("", 1), ("--allow-empty", 0), ("", 0)] {
+        grid.run(&format!("backup {key} srv {flag}")).exits(code);
+    }
 }

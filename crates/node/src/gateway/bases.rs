@@ -62,18 +62,13 @@ pub async fn add_hints(router: &Router, limiter: &HintLimiter, by: &Arc<Grant>, 
     let Stems { timeless, numberless, unfinished } = Stems::of(root.domain, &root.key);
     let add = async |stem| drop(timeout(ADD_TIMEOUT, add_hint(router, by, stem, &root.key, root.time_ms)).await);
     let is_news = is_large && root.version.0 % VERSIONS_PER_HINT == 1;
-    let is_due = |stem: &Address| is_found_only_by_hints(root) || is_news && limiter.allows(*stem);
+    let is_due = |stem: &Address| root.facts.has_mounts_and_no_place() || is_news && limiter.allows(*stem);
     let stems = if root.is_unfinished() {
         Vec::from_iter(unfinished)
     } else {
         timeless.into_iter().chain(numberless.into_iter().filter(is_due)).collect()
     };
     join_all(stems.into_iter().map(add)).await;
-}
-
-/// Whether its successor must learn of its mounts, though its writer was too old to put it into the trail of its path.
-pub(crate) fn is_found_only_by_hints(root: &Root) -> bool {
-    root.facts.may_have_mounts() && root.facts.place.is_none() && !root.facts.is_unproved && !root.is_copy()
 }
 
 async fn add_hint(router: &Router, by: &Arc<Grant>, stem: Address, key: &Key, time_ms: u64) -> Result<()> {

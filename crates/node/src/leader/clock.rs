@@ -67,6 +67,16 @@ impl Clock {
 
     /// That date, and the [`Root::arrived_ms`] that goes with it.
     pub async fn dates(&self) -> Result<(u64, u64), Fault> {
+        let (date_ms, steady_ms) = self.both_dates().await?;
+        Ok((date_ms, date_ms.max(steady_ms)))
+    }
+
+    /// That date, unless the wall clocks have left the guarded time. What is forgotten with age is dated by this.
+    pub async fn steady_ms(&self) -> Result<u64, Fault> {
+        Ok(self.both_dates().await?.1)
+    }
+
+    async fn both_dates(&self) -> Result<(u64, u64), Fault> {
         let own_if_near = |time_ms| own_if_near(&*self.host, time_ms);
         let lately = self.last_reading.lock().filter(|(_, at)| at.elapsed() < QUORUM_TIME_LASTS);
         let own_ms = lately
@@ -79,8 +89,9 @@ impl Clock {
                 (own_if_near(reading.wall_ms).unwrap_or(reading.wall_ms), reading)
             }
         };
-        let behind_ms = Some(reading.latest_ms() - reading.wall_ms).filter(|ms| Duration::from_millis(*ms) > MAX_SKEW);
-        Ok((date_ms, date_ms.saturating_add(behind_ms.unwrap_or(0))))
+        let is_apart = Duration::from_millis(reading.guarded_ms.abs_diff(reading.wall_ms)) > MAX_SKEW;
+        let guarded_ms = date_ms.saturating_add(reading.guarded_ms).saturating_sub(reading.wall_ms);
+        Ok((date_ms, if is_apart { guarded_ms } else { date_ms }))
     }
 
     pub async fn lock_times(&self) -> Result<ClockReading, Fault> {

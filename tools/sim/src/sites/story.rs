@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join, join3};
-use gridvault_api::{Deletion, Root, Until};
+use gridvault_api::{Deletion, Root, Until, precedence::rival_of};
 use gridvault_client::{Error, PutOptions, SyncOptions, Synced};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -165,7 +165,11 @@ impl Story {
             }
             for of_key in roots.chunk_by(|a, b| a.key == b.key) {
                 assert!(of_key.is_sorted_by_key(|root| root.time_ms), "the order is not that of the dates: {of_key:?}");
-                assert_eq!(site.client.look_up(&of_key[0].key, None).await.ok().as_ref(), of_key.last());
+                let (newest, last) = (site.client.look_up(&of_key[0].key, None).await.ok(), &of_key[of_key.len() - 1]);
+                assert_eq!(
+                    newest,
+                    Some(if rival_of(last, of_key.iter()).is_some() { last.as_contested() } else { last.clone() })
+                );
             }
             let mut essences = Vec::from_iter(roots.iter().map(essence));
             essences.sort();

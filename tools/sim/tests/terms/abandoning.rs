@@ -518,3 +518,32 @@ fn the_preview_names_hundreds_of_keys_to_the_last() {
     let Ok(AdminReply::WouldAbandon(cost)) = reply else { panic!("{reply:?}") };
     assert_eq!(cost.roots.unwrap().named.len(), 600);
 }
+
+/// Each token has two of its three homes in one supernode. Some keep the third, and some only a root.
+#[test]
+fn r22_no_guard_takes_what_an_abandoned_home_has_forgotten_for_never() {
+    use gridvault_api::{Homes, Sealer, Serial};
+    use gridvault_wire::trails::MarkSealer;
+
+    let grid = two_supernodes(7);
+    // An abandonment revokes the lower numbers, which the lost supernode may have issued.
+    let serials = (30_000_000..).map(Serial).filter(|it| first().contains(&Homes::of_token(*it).0[0]));
+    let tokens = Vec::from_iter(serials.take(2).map(|serial| Grant { serial, role: Role::Append, ..Grant::founder() }));
+    let missed = Homes::of_token(tokens[1].serial).0[2];
+    grid.hold(Leg::Request, move |_, it: MarkSealer| it.home == missed);
+    for (by, is_in_first) in tokens.iter().zip([true, false]) {
+        grid.put_until(by, true, &name("sealed", is_in_first), grid.data(100), None, Default::default());
+    }
+    // The request that is held dies with its gateway.
+    grid.blackout();
+    grid.settle();
+    grid.let_go();
+    let lost = lose(&grid, 6);
+    abandon(&grid, &lost);
+    let node = grid.nodes().into_iter().find(|node| !lost.contains(node)).unwrap();
+    for by in tokens {
+        let command = AdminCommand::BeginPlain { key: key("plain"), is_meant: false };
+        let reply = grid.call_as(&node, by, async |gateway| gateway.execute(command).await);
+        assert!(matches!(reply, Ok(AdminReply::HasSealed(Some(Sealer::ThisToken)))), "{reply:?}");
+    }
+}

@@ -331,3 +331,17 @@ fn no_successor_expires() {
         );
     }
 }
+
+#[test]
+fn a_directory_gives_way_only_to_one_that_has_its_mounts_or_has_accepted_their_loss() {
+    let with = |hour, mounts, covered: &[u64]| {
+        let facts =
+            Facts { mounts, missing_mounts: covered.into(), place: Some([1; 16]), ..Facts::of(Kind::Directory) };
+        Root { facts, ..root(hour) }
+    };
+    let displaces =
+        |new| survivors(&judge(Policy { last: 1, ..Policy::default() }, 9), [with(0, Some(7), &[7]), new]) == [1];
+    assert!(displaces(with(1, Some(7), &[7])) && displaces(with(1, Some(8), &[7, 8])) && displaces(with(1, None, &[])));
+    assert!(!displaces(with(1, Some(8), &[8])), "it was compared with none, though it has the same key");
+    assert!(displaces(with(1, Some(8), &[])), "1870718e does not say what it was compared with");
+}

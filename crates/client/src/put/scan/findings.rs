@@ -1,5 +1,7 @@
 //! What a source has found out about its data, which its version's [`Facts`] then say.
 
+use std::collections::BTreeSet;
+
 use gridvault_api::{Completeness, Doubt, Facts, Kind};
 
 use crate::sealer::Sealer;
@@ -27,6 +29,8 @@ pub struct Findings {
     pub missing_mounts: Vec<Vec<u8>>,
     /// A name for the mounts that it has within. See [`Facts::mounts`].
     pub mounts: Option<Vec<u8>>,
+    /// The [`Facts::mounts`] of the versions that it has been compared with. See [`Facts::covered_mounts`].
+    pub covered_mounts: BTreeSet<u64>,
 }
 
 impl Findings {
@@ -44,6 +48,7 @@ impl Findings {
         self.doubt = self.doubt.max(more.doubt);
         self.missing_mounts.extend(more.missing_mounts);
         self.mounts = self.mounts.take().or(more.mounts);
+        self.covered_mounts.extend(more.covered_mounts);
     }
 
     pub(crate) fn into_facts(self, kind: Kind, sealer: &Sealer) -> Facts {
@@ -57,10 +62,19 @@ impl Findings {
             doubt,
             missing_mounts,
             mounts,
+            mut covered_mounts,
         } = self;
         let are_too_many = missing_mounts.len() > Facts::MAX_MISSING_MOUNTS;
         let names = if are_too_many { vec![missing_mounts.concat()] } else { missing_mounts };
         let hash = |name: &Vec<u8>| sealer.name(name).0.last_chunk().copied();
+        let mounts = mounts.and_then(|within| hash(&[within, vec![mount_above]].concat())).map(u64::from_le_bytes);
+        covered_mounts.extend(mounts);
+        // Mounts that have changed more often than a root can tell are taken as accepted, or nothing would expire.
+        let mounts = mounts.filter(|_| covered_mounts.len() <= Facts::MAX_MISSING_MOUNTS);
+        let hashes = match names.is_empty() && mounts.is_some() {
+            true => covered_mounts.into_iter().collect(),
+            false => names.iter().filter_map(hash).map(u64::from_le_bytes).collect(),
+        };
         Facts {
             completeness: if has_omissions { Completeness::Incomplete } else { Completeness::Complete },
             is_unproved,
@@ -69,8 +83,8 @@ impl Findings {
             has_no_dead_bytes,
             mount_above,
             doubt,
-            missing_mounts: names.iter().filter_map(hash).map(u64::from_le_bytes).collect(),
-            mounts: mounts.and_then(|within| hash(&[within, vec![mount_above]].concat())).map(u64::from_le_bytes),
+            missing_mounts: hashes,
+            mounts,
             ..Facts::of(kind)
         }
     }

@@ -19,10 +19,11 @@ fn tuesday_and_wednesday() -> (Grid, Grid) {
 fn no_command_names_a_newest_version_and_none_expires_until_the_next_backup() {
     let (first, second) = tuesday_and_wednesday();
     for grid in [&first, &second] {
-        grid.run("expire dumps/db --keep-last 1 --now --trust-dates").succeeds();
+        grid.run("expire dumps/db --keep-last 1 --now").succeeds();
         assert_eq!(grid.versions("dumps/db"), [1, 2]);
         for line in ["get dumps/db", "get dumps/db --last-known", "get dumps/db --at now", "verify dumps/db"] {
-            assert!(grid.run(line).exits(1).stderr.contains("nothing proves which came later"), "{line}");
+            let said = grid.run(line).exits(1).stderr;
+            assert!(said.contains("version 1, of") && said.contains("version 2, of"), "{line}: {said}");
         }
         let listed = grid.run("ls").succeeds();
         assert!(listed.text().contains("may not be the newest") && listed.stderr.contains("version 1, of"));

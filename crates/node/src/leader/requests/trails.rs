@@ -45,7 +45,7 @@ impl Leader {
             return Ok(());
         }
         // A date that wrong clocks have put ahead must not hide the backups that follow.
-        let now_ms = self.clock.date_ms().await?;
+        let now_ms = self.clock.steady_ms().await?;
         let time_ms = time_ms.map_or(now_ms.max(newest_ms.unwrap_or(0).saturating_add(1)), |it| it.min(now_ms));
         let step = Hint { stem: home, token, time_ms, key: step }.into();
         self.change_trail(home, TrailChange::Step { step, quota_bytes: Hints::quota_bytes(&by) }).await
@@ -53,7 +53,7 @@ impl Leader {
 
     pub async fn owe_step(&self, OweStep { by, owed, time_ms, .. }: OweStep) -> Result<(), Fault> {
         self.map.current()?.access.admits(&by)?;
-        let (stem, now_ms) = (owed.step.key.address(), self.clock.date_ms().await?);
+        let (stem, now_ms) = (owed.step.key.address(), self.clock.steady_ms().await?);
         let owed = Hint { stem, token: by.serial, time_ms: time_ms.unwrap_or(now_ms).min(now_ms), key: owed }.into();
         gridvault_protocol::mark("a step that is owed");
         self.change_trail(stem, TrailChange::Owe { owed, quota_bytes: Hints::quota_bytes(&by) }).await

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use gridvault_api::{
-    Displacement, Facts, Origin, Retention, SignedTime, VersionId, WriteOrder,
+    Displacement, Doubt, Facts, Kind, Origin, Retention, SignedTime, VersionId, WriteOrder,
     expiry::{Inquiry, Judge, Policy, TimeZone},
     precedence::{Histories, newest_at},
 };
@@ -15,6 +15,7 @@ use crate::state::{Outcome, tests::Chain};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS as i64;
 const KEY: &str = "ledger";
+const ALL_MOUNTS: u64 = 0b11;
 
 /// What the sites' time servers may do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,6 +39,8 @@ struct Site {
 struct Truth {
     time_ms: u64,
     is_cut: bool,
+    /// One bit for each mount that it has.
+    mounts: u64,
 }
 
 struct World {
@@ -48,6 +51,8 @@ struct World {
     sites: [Site; 2],
     /// The writer's boot, and when that was.
     boot: (u64, u64),
+    /// The mounts that the source has now, as in [`Truth`].
+    mounts: u64,
     requests: u32,
     truths: BTreeMap<VersionId, Truth>,
     story: Vec<String>,
@@ -65,6 +70,7 @@ impl World {
             now_ms,
             sites: [site(), site()],
             boot: (1, now_ms),
+            mounts: ALL_MOUNTS,
             requests: 0,
             truths: BTreeMap::new(),
             story: vec![format!("seed {seed}")],
@@ -137,14 +143,37 @@ impl World {
         panic!("{why}, under {:?}\n{}\n{first:#?}\n{second:#?}", self.policy, self.story.join("\n"))
     }
 
+    /// What a client finds that compares its mounts with the site's newest version. A set stands for its own hash.
+    fn facts_of_mounts(&mut self, site: usize) -> Facts {
+        let last = self.versions(site).pop().map(|root| root.facts).unwrap_or_default();
+        let expected = last.mounts.unwrap_or(0) | self.mounts;
+        let missing = Box::from_iter([1, 2].into_iter().filter(|mount| expected & !self.mounts & mount != 0));
+        let facts = Facts {
+            has_files: Some(true),
+            has_no_mounts: expected == 0,
+            mounts: Some(expected),
+            ..Facts::of(Kind::Directory)
+        };
+        if !missing.is_empty() {
+            let (doubt, completeness) = (Some(Doubt::MountMissing), Completeness::Incomplete);
+            return Facts { doubt, completeness, missing_mounts: missing, ..facts };
+        }
+        self.reached.extend((expected != ALL_MOUNTS).then_some("a missing mount that nobody has noticed"));
+        let covered = BTreeSet::from_iter(last.covered_mounts().iter().copied().chain(last.mounts).chain([expected]));
+        Facts { missing_mounts: covered.into_iter().collect(), ..facts }
+    }
+
     /// A backup as its client commits it now.
     fn backup(&mut self, site: usize, is_cut: bool) -> RootRequest {
         self.now_ms += 1;
         let order = Some(WriteOrder { epoch: Epoch::FIRST, boot: self.boot.0, uptime_ms: self.now_ms - self.boot.1 });
         let began = Some(SignedTime { time_ms: self.times_ms(site).0, ..SignedTime::default() });
-        let facts = Facts { order, is_unproved: is_cut, ..Facts::default() };
+        let facts = Facts { order, is_unproved: is_cut, ..self.facts_of_mounts(site) };
         let request = self.request(|it| (it.facts, it.began) = (facts, began));
-        self.truths.insert(request.version_id(Grant::founder().serial), Truth { time_ms: self.now_ms, is_cut });
+        self.truths.insert(
+            request.version_id(Grant::founder().serial),
+            Truth { time_ms: self.now_ms, is_cut, mounts: self.mounts },
+        );
         request
     }
 
@@ -206,7 +235,7 @@ impl World {
     /// What the policy keeps of the site's whole versions in their true order, and by their true times.
     fn truly_kept(&self, site: usize) -> BTreeSet<VersionId> {
         let mut whole = self.versions(site);
-        whole.retain(|root| !self.truths[&root.id].is_cut);
+        whole.retain(|root| matches!(self.truths[&root.id], Truth { is_cut: false, mounts: ALL_MOUNTS, .. }));
         whole.sort_by_key(|root| std::cmp::Reverse(self.true_ms(root)));
         let mut days = BTreeSet::new();
         let is_kept = |(place, root): &(usize, &Root)| {
@@ -259,7 +288,7 @@ impl World {
     fn step(&mut self) {
         self.now_ms += self.roll(12 * HOUR_MS);
         let has_two = self.clocks != Clocks::SteppedBack;
-        let (site, draw) = (self.roll(1 + u64::from(has_two)) as usize, self.roll(32));
+        let (site, draw) = (self.roll(1 + u64::from(has_two)) as usize, self.roll(34));
         self.wake(site);
         let what = match draw {
             0..11 => (self.back_up(site, false), "a backup").1,
@@ -287,6 +316,10 @@ impl World {
                 "a step of the clocks"
             }
             26 if self.roll(3) == 0 => (self.abandon(site), "an abandonment").1,
+            27 => {
+                self.mounts = self.roll(6).min(ALL_MOUNTS);
+                "mounts fail, or return"
+            }
             _ => (self.expire(site), "retention").1,
         };
         self.story.push(format!("{}: site {site}, {} ms off: {what}", self.now_ms, self.sites[site].error_ms));
@@ -296,7 +329,7 @@ impl World {
     /// The faults end, and the first site takes thirty more nights.
     fn recover(&mut self) {
         self.sites.iter_mut().for_each(|site| site.error_ms = 0);
-        self.now_ms += 900 * DAY_MS as u64;
+        (self.now_ms, self.mounts) = (self.now_ms + 900 * DAY_MS as u64, ALL_MOUNTS);
         self.wake(1);
         self.sync(1, usize::MAX, false);
         for night in 0..30 {
@@ -312,7 +345,9 @@ impl World {
             }
         }
         for site in 0..2 {
-            if self.versions(site).len() != self.truly_kept(site).len() {
+            // No backup may have been compared with one that had only some of the mounts.
+            let is_compared = |root: &&Root| matches!(root.facts.mounts, Some(0 | ALL_MOUNTS));
+            if self.versions(site).iter().filter(is_compared).count() != self.truly_kept(site).len() {
                 self.fail(&format!("site {site} keeps more than its policy"));
             }
         }
@@ -330,5 +365,8 @@ fn r23_no_read_calls_an_older_version_the_newest_and_retention_keeps_what_the_tr
             world.recover();
         }
     }
-    assert_eq!(reached, ["a contested version", "a deletion", "a late commit"].into());
+    assert_eq!(
+        reached,
+        ["a contested version", "a deletion", "a late commit", "a missing mount that nobody has noticed"].into()
+    );
 }
