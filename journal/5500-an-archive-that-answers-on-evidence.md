@@ -69,4 +69,5 @@ has its `.backup` file, so a mistyped key deletes nothing.
 ## What it cannot know
 
 If somebody deletes the last segments, nothing follows them, and the log ends there. Nor can a token without a standby know what
-another has stored at one.
+another has stored at one. A clone on the same timeline can store a name at the first site while the real server stores it at the
+standby. Until a sync has brought the two together, a recovery takes the clone's, and PostgreSQL ends where the two logs do not fit.

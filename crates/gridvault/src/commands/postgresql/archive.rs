@@ -9,7 +9,7 @@ use gridvault_client::{Client, Error::Refused, Naming, Options, PutOptions};
 
 use super::{
     File,
-    formats::{MAX_FILE_BYTES, Segment, System, history_name},
+    formats::{MAX_FILE_BYTES, Segment, System, history_name, is_stopping, timeline_of_history},
     site::{last_segment, other_than, system_of, versions},
 };
 use crate::{
@@ -22,8 +22,10 @@ use crate::{
     connect::GridArgs,
 };
 
-/// How long a site may make no progress. PostgreSQL tries again by itself, and a shutdown waits for six tries.
+/// How long a site may make no progress. PostgreSQL tries again by itself.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// The same, while the server is shutting down. It refuses connections then, and waits for six tries.
+const PATIENCE_IF_STOPPING: Duration = Duration::from_secs(3);
 /// The same, while none of its gateways can be reached.
 const PATIENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);
 /// After a turn, the standby comes first for this long. Else each segment would wait, and a busy server would fall behind.
@@ -33,7 +35,8 @@ const TURNED: &str = "gridvault-turned";
 const ADVICE: &str = "A copy of a server must not archive, and a new or upgraded server needs a new prefix";
 
 pub async fn run(grid: &GridArgs, file: &File) -> anyhow::Result<()> {
-    let grid = &GridArgs { timeout: grid.timeout.or(Some(PATIENCE)), ..grid.clone() };
+    let patience = if is_stopping() { PATIENCE_IF_STOPPING } else { grid.timeout.unwrap_or(PATIENCE) };
+    let grid = &GridArgs { timeout: Some(patience), ..grid.clone() };
     let series: Series = file.prefix.to_string().parse()?;
     let job = Naming { key: file.prefix.key(&file.name)?, series: Some(series.clone()) };
     let first = file.domain.connect_to_back_up(grid, Some(&job)).await?;
@@ -146,11 +149,7 @@ impl Archiver<'_> {
     async fn store_history(&self, timeline: u32) -> anyhow::Result<()> {
         let name = history_name(timeline);
         let (key, path) = (self.file.prefix.key(&name)?, self.file.path.with_file_name(name));
-        if !path.exists() {
-            return Ok(());
-        }
-        let has_another_secret = versions(&self.client, &key).await?.iter().any(|it| self.client.unseal(it).is_err());
-        if has_another_secret { Ok(()) } else { self.store_once(&key, read(&path)?).await }
+        if path.exists() { self.store_once(&key, read(&path)?).await } else { Ok(()) }
     }
 
     /// After a crash PostgreSQL archives a file again. Other content under the same name comes from another server.
@@ -164,10 +163,15 @@ impl Archiver<'_> {
     /// Stores the content if the key has no version. Names a version that has other content.
     async fn rival_of(&self, key: &Key, content: Bytes) -> anyhow::Result<Option<String>> {
         let mut stored = versions(&self.client, key).await?;
+        let only_if = Some(Condition::still(stored.last().map(|newest| newest.version)));
+        // A history outlasts a secret, so it is stored again under each new one.
+        if key.as_str().rsplit('/').next().and_then(timeline_of_history).is_some() {
+            stored.retain(|root| self.client.unseal(root).is_ok());
+        }
         if stored.is_empty() {
             let options = self.version.options(&self.client, &self.scope.config, key).await?;
             self.version.check_secret(self.grid, &self.client, key).await?;
-            let options = PutOptions { only_if: Some(Condition::Absent), is_unrelated: true, ..options };
+            let options = PutOptions { only_if, is_unrelated: true, ..options };
             match self.client.put_bytes(key, content.clone(), options).await {
                 Err(Refused(Error::Conflict)) => stored = versions(&self.client, key).await?,
                 outcome => return outcome.map(|_| None).with_context(|| format!("cannot store {}", shown(key))),

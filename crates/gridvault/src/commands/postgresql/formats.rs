@@ -99,6 +99,11 @@ impl fmt::Display for System {
     }
 }
 
+/// Whether the server in whose data folder this runs is shutting down.
+pub fn is_stopping() -> bool {
+    fs::read_to_string("postmaster.pid").is_ok_and(|text| text.lines().any(|line| line.trim() == "stopping"))
+}
+
 /// A base backup's `backup_label`.
 #[derive(Debug)]
 pub struct Label {

@@ -112,7 +112,12 @@ impl Recovery<'_> {
     }
 
     async fn one_content(&self, client: &Client, name: &str, roots: &[Root]) -> anyhow::Result<Option<Vec<u8>>> {
-        let [oldest, later @ ..] = roots else { return Ok(None) };
+        let mut roots = roots.to_vec();
+        // Only versions under this secret count. If there is none, the read says what it needs.
+        if roots.iter().any(|root| client.unseal(root).is_ok()) {
+            roots.retain(|root| client.unseal(root).is_ok());
+        }
+        let [oldest, later @ ..] = &roots[..] else { return Ok(None) };
         let content = content(client, oldest).await?;
         if !self.args.accept.iter().any(|accepted| accepted == name)
             && let Some(rival) = other_than(client, later, &content).await?

@@ -400,6 +400,23 @@ fn an_archive_that_names_no_owner_recovers_and_takes_only_its_own_server() {
 }
 
 #[test]
+fn a_server_that_was_recovered_before_it_got_its_secret_recovers_with_that_alone() {
+    let grid = Grid::up("--nodes 12");
+    let Some(host) = Host::new(&grid, "") else { return };
+    let first = host.new_server("first");
+    first.base_backup();
+    first.stop("immediate");
+    let second = host.recover("second", None);
+    second.take_over();
+    second.archive_an_order();
+    host.as_root(r#"gridvault secret create key; chown postgres key; sed -i '1i secret = "key"' gridvault.toml"#)
+        .succeeds();
+    second.base_backup();
+    second.archive_an_order();
+    assert_eq!(host.recover("sealed", None).rows(), 2000);
+}
+
+#[test]
 fn of_two_hooks_that_archive_one_name_at_once_only_one_succeeds() {
     let grid = Grid::up("--nodes 12");
     let hook = |arguments: String| grid.shell(&format!("{RECIPES}/../hooks/postgresql-wal {arguments}"));
