@@ -370,7 +370,11 @@ fn the_log_turns_to_the_standby_and_a_recovery_reads_both_sites() {
     assert_eq!(host.recover("both", None).rows(), 2000);
 
     standby.local("down").succeeds();
-    host.recover("one", None).assert_has_stopped_for("the standby is silent");
+    let one = host.recover_with("one", None, ["db1/base", "db1/base --first-site"]);
+    one.assert_has_stopped_for("the standby is silent");
+    one.shell("sed -i 's/%p/%p --first-site/' postgresql.auto.conf").succeeds();
+    one.start();
+    assert_eq!(one.rows(), 1000);
 }
 
 #[test]
