@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Action, Amendment, Condition, Deletion, Error, RequestId, Result, Retention, RootRequest, RootTicket, Until,
+    Action, Amendment, Condition, Deletion, Error, Kind, RequestId, Result, Retention, RootRequest, RootTicket, Until,
     Version,
 };
 use gridvault_block::Epoch;
@@ -87,7 +87,10 @@ fn take_action(request: &mut proto::WriteRootRequest) -> Result<Action> {
     }
     let amend: Option<Amendment> = Wire::decode(request.amend.take())?;
     match (retain, delete, lock, amend, Wire::decode(request.displace.take())?) {
-        (Some(retention), replaces, None | Some((None, _)), None, None) => {
+        (Some(mut retention), replaces, None | Some((None, _)), None, None) => {
+            // Such a client does not say whether it has read a pipe, except by refusing to replace anything then.
+            let is_an_old_put = !knows_proof && retention.facts.kind == Kind::Stream && retention.facts.order.is_some();
+            retention.facts.is_unproved |= is_an_old_put && replaces.is_none();
             let (lock, held_until_ms) = (lock.map(|(_, until)| until), request.held_until_ms);
             Ok(Retention { replaces, lock, held_until_ms, ..retention }.into())
         }
@@ -154,6 +157,26 @@ mod tests {
             message.retain.as_mut().unwrap().facts.as_mut().unwrap().awaits_source.take_if(|_| is_old);
             assert_eq!(RootRequest::decode(message).is_err(), is_old && is_copied);
         }
+    }
+
+    #[test]
+    fn r25_a_stream_is_unproved_if_its_client_could_not_have_said_so() {
+        let receipt = Receipt::blank(Child { address: Address([0; 32]), subtree: Subtree::leaf(0) }, Epoch(1));
+        let order = Some(gridvault_api::WriteOrder { epoch: Epoch(1), boot: 1, uptime_ms: 1 });
+        let is_unproved = |order, replaces, as_sent: fn(&mut proto::Retention)| {
+            let mut retention = Retention { replaces, ..Retention::of(receipt) };
+            retention.facts.order = order;
+            let mut message = RootRequest::new(RequestId([1; 16]), Epoch(1), "db".parse().unwrap(), retention).encode();
+            as_sent(message.retain.as_mut().unwrap());
+            RootRequest::decode(message).unwrap().retention().unwrap().facts.is_unproved
+        };
+        let without_proof: fn(&mut proto::Retention) = |it| it.facts.as_mut().unwrap().awaits_source = None;
+        assert!(!is_unproved(order, None, |_| ()));
+        assert!(is_unproved(order, None, without_proof));
+        assert!(is_unproved(order, None, |it| it.facts = None));
+        assert!(!is_unproved(order, Some(Deletion::Through(Version(1))), without_proof));
+        // As the example in Python writes it.
+        assert!(!is_unproved(None, None, |it| it.facts = None));
     }
 
     #[test]

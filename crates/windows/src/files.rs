@@ -246,6 +246,13 @@ pub fn type_of(file: &File) -> Type {
     }
 }
 
+/// Whether a pipe is empty, and has no writer.
+pub fn pipe_has_ended(pipe: &File) -> bool {
+    use windows_sys::Win32::System::Pipes::PeekNamedPipe;
+    // SAFETY: it takes any handle, and each of its pointers may be null.
+    unsafe { PeekNamedPipe(pipe.as_raw_handle(), null_mut(), 0, null_mut(), null_mut(), null_mut()) == 0 }
+}
+
 /// Unless it `replaces`, this fails if anything answers to the name `to`.
 pub fn rename(thing: &File, to: &Path, replaces: bool) -> io::Result<()> {
     let (to, start) = (wide(verbatim(to)?)?, std::mem::offset_of!(api::FILE_RENAME_INFO, FileName));

@@ -165,3 +165,14 @@ pub fn widen_pipe(file: &File) -> bool {
     #[cfg(not(target_os = "linux"))]
     false
 }
+
+/// Whoever asks for the newest version has not chosen it, and may not know that it can be cut short.
+pub fn warn_if_unproved(newest: &Root) {
+    if newest.facts.is_unproved {
+        note(format_args!(
+            "warning: {} is unproved, as when it came from a pipe, so it may lack data; `gridvault ls --versions` shows the \
+             older ones",
+            named(newest)
+        ));
+    }
+}

@@ -9,6 +9,7 @@ mod domain;
 mod exclusions;
 mod expire;
 mod export;
+mod feed;
 mod files;
 mod get;
 mod hook;

@@ -12,24 +12,28 @@ use std::{
     fs::File,
     io,
     process::{Child, Command},
+    sync::Arc,
 };
 
 use anyhow::Context;
 
+use super::feed::Feed;
+
 pub struct Producer {
     name: String,
     child: Child,
+    pub feed: Arc<Feed>,
 }
 
 impl Producer {
     /// Starts the command, and returns its stdout too. It inherits our stdin and stderr. Call this on the main thread,
     /// because the command is terminated when the calling thread ends.
-    pub fn start(program: &OsString, arguments: &[OsString]) -> anyhow::Result<(File, Self)> {
+    pub fn start(program: &OsString, arguments: &[OsString], feed: Feed) -> anyhow::Result<(File, Self)> {
         let (name, (output, writer)) = (program.display().to_string(), io::pipe()?);
         let mut command = Command::new(program);
-        end_with_this_thread(command.args(arguments).stdout(writer));
+        end_with_this_thread(command.args(arguments).stdin(feed.stdin()?).stdout(writer));
         let child = command.spawn().with_context(|| format!("cannot run {name}"))?;
-        Ok((Owned::from(output).into(), Self { name, child }))
+        Ok((Owned::from(output).into(), Self { name, child, feed: feed.into() }))
     }
 
     /// Waits for the command to end, and fails unless it has exited 0.

@@ -9,7 +9,10 @@ use std::{
     io::{IsTerminal, Seek, SeekFrom},
 };
 
-use super::producer::Producer;
+use super::{
+    feed::{Feed, has_ended, names_a_pipe},
+    producer::Producer,
+};
 use crate::stdio;
 
 pub struct Rerun {
@@ -50,11 +53,12 @@ impl Rerun {
         arguments: &[OsString],
         is_repeatable: bool,
     ) -> anyhow::Result<(File, Producer)> {
+        let feed = Feed::of(arguments, self.is_stdin_spent)?;
         if !is_repeatable {
             self.obstacle.set(Some(
                 "its command has begun, and a second run may give less. Run it again; if that is always safe, add --rerun",
             ));
-            return Producer::start(program, arguments);
+            return Producer::start(program, arguments, feed);
         }
         let gives_the_same = |stdin: File| stdin.is_terminal() || can_be_read_again(&stdin) || has_ended(&stdin);
         if !self.is_stdin_spent && !stdio::stdin().map_or(true, gives_the_same) {
@@ -68,7 +72,7 @@ impl Rerun {
             Ok(family) => *self.command.borrow_mut() = family,
             Err(_) => self.obstacle.set(Some("what its command has started cannot be stopped here. Run it again")),
         }
-        Producer::start(program, arguments)
+        Producer::start(program, arguments, feed)
     }
 
     /// Ends the command, and puts stdin back to where it began. The error says why the input cannot be had again.
@@ -140,36 +144,9 @@ fn can_be_read_again(file: &File) -> bool {
     file.metadata().is_ok_and(|about| about.is_file() || about.file_type().is_block_device() || is_null(&about))
 }
 
-/// Whether it is an empty pipe without a writer, as cron gives one.
-#[cfg(target_os = "linux")]
-fn has_ended(pipe: &File) -> bool {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    let mut polled = [PollFd::new(pipe, PollFlags::IN)];
-    poll(&mut polled, Some(&Timespec::default())).is_ok() && polled[0].revents() == PollFlags::HUP
-}
-
-/// As the shell's `<(...)` does, also after an option's `=`.
-#[cfg(target_os = "linux")]
-fn names_a_pipe(argument: &OsString) -> bool {
-    use std::os::unix::fs::FileTypeExt;
-    let text = argument.to_string_lossy();
-    let paths = [text.split_once('=').map_or(&*text, |(_, value)| value).as_ref(), argument.as_os_str()];
-    paths.iter().any(|path| std::fs::metadata(path).is_ok_and(|about| about.file_type().is_fifo()))
-}
-
 #[cfg(not(target_os = "linux"))]
 fn can_be_read_again(_: &File) -> bool {
     false
-}
-
-#[cfg(not(target_os = "linux"))]
-fn has_ended(_: &File) -> bool {
-    false
-}
-
-#[cfg(not(target_os = "linux"))]
-fn names_a_pipe(argument: &OsString) -> bool {
-    argument.to_string_lossy().contains(r"\\.\pipe\")
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -13,7 +13,7 @@ use gridvault_client::{Client, Sealing};
 use gridvault_grpc::{ClientConfig, Traffic};
 
 use super::{
-    console::{named, note, shown},
+    console::{named, note, shown, warn_if_unproved},
     domain, standby,
 };
 use crate::{connect::GridArgs, moment::parse_moment};
@@ -54,6 +54,13 @@ impl VersionArg {
         self.version.is_none().then(|| self.at.unwrap_or(u64::MAX))
     }
 
+    /// Call this with the version that is about to be read.
+    pub fn warn_of(&self, found: &Root) {
+        if self.version.is_none() {
+            warn_if_unproved(found);
+        }
+    }
+
     pub async fn resolve(
         &self,
         scope: &Scope,
@@ -91,6 +98,12 @@ pub struct LastKnownArg {
 impl LastKnownArg {
     /// Like [`Scope::look_up`]. With the flag, it says which version it has found.
     pub async fn look_up(&self, scope: &Scope, key: &Key, version: &VersionArg) -> anyhow::Result<Root> {
+        let root = self.find(scope, key, version).await?;
+        version.warn_of(&root);
+        Ok(root)
+    }
+
+    async fn find(&self, scope: &Scope, key: &Key, version: &VersionArg) -> anyhow::Result<Root> {
         let version = version.resolve(scope, key, self.last_known).await.map_err(|error| self.advise(error))?;
         if !self.last_known {
             return scope.look_up(key, version).await.map_err(|error| self.advise(error));
@@ -205,7 +218,11 @@ impl DomainArg {
 
     pub async fn enter(&self, grid: &GridArgs, scope: Scope) -> anyhow::Result<Scope> {
         let Some(name) = &self.domain else { return Ok(scope) };
-        let Some(&domain) = scope.domains().await?.get(name) else {
+        let domain = match scope.domains().await?.get(name) {
+            Some(&named) => Some(named),
+            None => scope.numbered(grid, name).await?,
+        };
+        let Some(domain) = domain else {
             // Only an administrator may learn which domains exist, so any other token is told that it is not allowed.
             scope.config.grant().map_or(Ok(()), |grant| grant.require(Role::Admin, "act in another domain"))?;
             bail!("there is no domain named {name:?}; see `gridvault domain list`");
@@ -282,6 +299,17 @@ impl Scope {
             self.client.look_up(key, None).await?;
         }
         self.client.look_up(key, version).await
+    }
+
+    /// The domain that `ls` shows as `#N`, as when its name was lost with a supernode. It must have a version, so that a
+    /// mistyped number makes no new one.
+    async fn numbered(&self, grid: &GridArgs, name: &str) -> anyhow::Result<Option<Domain>> {
+        let number = name.strip_prefix('#').and_then(|number| number.parse().ok());
+        let Some(domain) = number.map(Domain).filter(|it| self.sees_all_domains && *it != Domain::ANY) else {
+            return Ok(None);
+        };
+        let first = gridvault_api::ListRequest { limit: 1, ..Default::default() };
+        Ok(self.client_within(grid, domain)?.list_page(&first).await?.roots.first().map(|_| domain))
     }
 
     async fn domains(&self) -> anyhow::Result<BTreeMap<String, Domain>> {

@@ -57,7 +57,9 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         Some(key) => {
             let scope = args.domain.connect_to_read(grid, &key, &args.version, false).await?;
             let version = args.version.resolve(&scope, &key, false).await?;
-            one(&scope.client, &scope.look_up(&key, version).await?).await
+            let root = scope.look_up(&key, version).await?;
+            args.version.warn_of(&root);
+            one(&scope.client, &root).await
         }
         None => all(&args.domain.connect_for_content(grid).await?).await,
     }

@@ -73,6 +73,18 @@ fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
     assert_eq!(grid.run("get ledger").succeeds().stdout, b"for blue");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_administrator_can_choose_a_domain_by_the_number_that_shows_if_it_has_no_name() {
+    let grid = grid_with_one_key_in_three_domains();
+    let blue =
+        grid.gateway().look_up("ledger".parse().unwrap(), Some(gridvault_api::Version(3))).await.unwrap().domain.0;
+    assert_eq!(grid.run(&format!("get ledger --domain #{blue}")).succeeds().stdout, b"blue");
+    grid.run_as("red", &format!("get ledger --domain #{blue}")).exits(77);
+    grid.run(&format!("put ledger /etc/passwd --domain #{}", blue ^ 1)).exits(1);
+    grid.run(&format!("rm ledger --domain #{blue}")).succeeds();
+    assert_eq!(listed(&grid, "--versions"), ["default 1", "red 2", "red 4"]);
+}
+
 #[test]
 fn no_command_changes_two_domains() {
     let grid = Grid::up("");

@@ -53,6 +53,56 @@ fn nights_of_backups_under_policies_leave_what_the_rules_keep_and_every_last_goo
 }
 
 #[test]
+fn thirty_nights_of_honest_backups_leave_just_what_the_policy_keeps() {
+    let grid = Grid::up("--nodes 12");
+    grid.token("sealer", "--role write --domain default");
+    grid.token("laptop", "--role append --domain default");
+    grid.shell("gridvault secret create secret && mkdir tree sealed-tree dated-tree").succeeds();
+    grid.run("domain set default --keep-last 7").succeeds();
+    for prefix in ["dated", "dated-tree", "numbered"] {
+        grid.run(&format!("domain set default --prefix {prefix} --together --keep-last 7")).succeeds();
+    }
+    let kinds = [
+        "gridvault put file file",
+        "gridvault put stdin <file",
+        "gridvault put command -- cat file",
+        "cat file | gridvault put trusted --trust-pipe",
+        "true | setsid --wait sh -c 'cat; gridvault put cron -- cat - file; true'",
+        r"printf 'first\nlast\n' | while read name; do gridvault put $name -- cat file; done",
+        "gridvault put dated/2027-01-NIGHT file",
+        "gridvault put numbered/NIGHT --series numbered file",
+        "cp file tree; gridvault backup tree tree",
+        "cp file dated-tree; gridvault backup dated-tree/2027-01-NIGHT dated-tree",
+        "gridvault --config sealer.toml --secret secret put sealed file",
+        "cp file sealed-tree; gridvault --config sealer.toml --secret secret backup sealed-tree sealed-tree",
+        "gridvault --config laptop.toml put laptop file",
+    ];
+    // Or the first plain backups would find that another token has sealed.
+    grid.shell("gridvault put first --unsealed -- echo; gridvault --config laptop.toml put laptop --unsealed -- echo")
+        .succeeds();
+    for night in 1..=30 {
+        grid.shell(&format!("echo {night} >file")).succeeds();
+        let lines = kinds.map(|line| line.replace("NIGHT", &format!("{night:02}")));
+        thread::scope(|scope| lines.iter().for_each(|line| drop(scope.spawn(|| grid.shell(line).succeeds()))));
+        if night % 10 == 0 {
+            grid.run("gc").succeeds();
+        }
+    }
+    // An append token's versions displace others only after a week.
+    grid.run("expire laptop --keep-last 7 --now").succeeds();
+    let listed = grid.run("ls --versions --json").json_lines();
+    let series = |line: &serde_json::Value| line["key"].as_str().unwrap().split('/').next().unwrap().to_owned();
+    let all = Vec::from_iter(listed.chunk_by(|one, next| series(one) == series(next)));
+    assert_eq!(all.len(), kinds.len() + 1);
+    for versions in all {
+        let (key, number) = (versions[0]["key"].as_str().unwrap(), &versions[0]["version"]);
+        assert_eq!(versions.len(), 7, "{key}");
+        let is_the_24th = key.ends_with("24") || *number == if ["first", "laptop"].contains(&key) { 25 } else { 24 };
+        assert!(is_the_24th, "{key} begins with version {number}");
+    }
+}
+
+#[test]
 fn a_pipe_displaces_nothing_and_both_put_and_the_morning_check_say_so() {
     let grid = Grid::up("--nodes 12");
     grid.run("domain set default --keep-last 1").succeeds();

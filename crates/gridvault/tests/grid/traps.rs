@@ -97,6 +97,46 @@ fn a_misspelt_setting_of_a_client_is_refused() {
 }
 
 #[test]
+fn r25_a_command_is_unproved_if_it_has_read_a_pipe_to_its_end_and_only_then() {
+    let grid = Grid::up("--nodes 12");
+    let session = "setsid --wait sh -c";
+    let lines = [
+        (true, "{ seq 99999; exit 1; } | gridvault put KEY -- gzip".to_owned()),
+        (true, "false | gridvault put KEY -- gzip".into()),
+        (
+            true,
+            "{ until test -e KEY; do sleep 0.1; done; exit 1; } | gridvault put KEY -- sh -c 'touch KEY; gzip'".into(),
+        ),
+        (true, "bash -c 'gridvault put KEY -- cat <(seq 9)'".into()),
+        (true, format!("true | {session} 'false | gridvault put KEY -- gzip'")),
+        (true, format!("seq 9 | {session} 'gridvault put KEY -- gzip'")),
+        (false, "seq 9 | gridvault put KEY --trust-pipe -- gzip".into()),
+        (false, "gridvault put KEY -- gzip </etc/passwd".into()),
+        (false, "bash -c 'gridvault put KEY -- dd if=/etc/passwd of=/dev/stdout' | cat".into()),
+        (false, "bash -c 'gridvault put KEY -- echo >(cat)'".into()),
+        // As under ssh, under a program that closes its child's stdin, and under cron with a command such as ssh.
+        (false, "until test -e KEY; do sleep 0.1; done | { gridvault put KEY -- seq 9; touch KEY; }".into()),
+        (false, "true | { cat; gridvault put KEY -- seq 9; }".into()),
+        (false, format!("true | {session} 'cat; gridvault put KEY -- gzip; true'")),
+    ];
+    for (number, (is_unproved, line)) in lines.into_iter().enumerate() {
+        let key = format!("k{number}x");
+        let said = grid.shell(&line.replace("KEY", &key)).succeeds().stderr;
+        assert_eq!(grid.run(&format!("ls {key} --json")).json()["unproved"], is_unproved, "{line}");
+        assert_eq!(said.contains("--trust-pipe"), is_unproved, "{line}: {said}");
+        for reader in ["get", "verify"].iter().filter(|_| number == 0 || number == 6) {
+            assert_eq!(grid.run(&format!("{reader} {key}")).succeeds().stderr.contains("unproved"), is_unproved);
+        }
+    }
+    grid.shell("seq 9 | gridvault put k6x --replace -- gzip").exits(1);
+    assert_eq!(grid.versions("k6x"), [1, 2]);
+
+    grid.shell(r"printf 'a\nb\nc\n' | while read name; do gridvault put loop/$name -- echo $name; done").succeeds();
+    let stored = grid.run("ls loop/ --json").json_lines();
+    assert_eq!(Vec::from_iter(stored.iter().map(|it| it["unproved"] == true)), [false; 3]);
+}
+
+#[test]
 fn a_pipe_replaces_nothing_unless_it_is_trusted() {
     let grid = Grid::up("--nodes 12");
     grid.run("put dump -- seq 400000").succeeds();
