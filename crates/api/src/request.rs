@@ -80,6 +80,35 @@ impl From<Amendment> for Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootTicket(pub u64);
 
+/// Its top bit says whether it lapses, the next 31 are its generation, and the rest tell its leader when it was issued.
+impl RootTicket {
+    /// How long one that [lapses](Self::lapsing) is valid.
+    pub const LASTS: Duration = Duration::from_secs(3);
+    const LAPSES: u64 = 1 << 63;
+
+    pub fn new(generation: u32, issued_ms: u32) -> Self {
+        Self((u64::from(generation) << 32 | u64::from(issued_ms)) & !Self::LAPSES)
+    }
+
+    /// The same ticket, but it is also void once it is older than [`Self::LASTS`]. Only at level 13 do all leaders know that.
+    pub fn lapsing(self) -> Self {
+        Self(self.0 | Self::LAPSES)
+    }
+
+    pub fn lapses(self) -> bool {
+        self == self.lapsing()
+    }
+
+    pub fn issued_ms(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// Whether one leader has issued both, and has voided none in between.
+    pub fn is_of_the_generation_of(self, other: Self) -> bool {
+        self.lapsing().0 >> 32 == other.lapsing().0 >> 32
+    }
+}
+
 impl RootRequest {
     /// A request without preconditions.
     pub fn new(id: RequestId, epoch: Epoch, key: Key, action: impl Into<Action>) -> Self {
@@ -127,8 +156,8 @@ impl RootRequest {
         match &self.action {
             Action::Retain(retention) => retention.check(),
             Action::Delete(_) | Action::Lock { .. } => Ok(()),
-            Action::Displace(_) if self.ticket.is_some() || self.only_if.is_some() => {
-                invalid("a displacement takes no precondition")
+            Action::Displace(_) if self.only_if.is_some() || self.ticket.is_some_and(RootTicket::lapses) => {
+                invalid("a displacement takes no precondition but a ticket that does not lapse")
             }
             Action::Displace(displacement) => displacement.check(&self.key),
             Action::ReleaseAndDelete(it) if it.held_until_ms > 0 || it.was != it.annotation => {

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// How much too late a backup's start may be dated.
-pub(crate) const START_SLACK: Duration = Duration::from_secs(1);
+const START_SLACK: Duration = Duration::from_secs(1);
 
 /// What one root request does. See [`RootRequest`].
 #[derive(Clone, Debug)]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A series has 5,000 keys, and is to keep 4,500. With keys of 1,000 bytes, their names take as much room as 50,000 usual ones
+"""A series has 9,000 keys, and is to keep 8,500. With keys of 1,000 bytes, their names take as much room as 100,000 usual ones
 do. `expire` deletes nothing. CONTROL=1 keeps 2,000.
 """
 import time
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from grid import CONTROL, say, small, verdict
 
-grid, count, kept = small(), 5000, 2000 if CONTROL else 4500
+grid, count, kept = small(), 9000, 2000 if CONTROL else 8500
 with ThreadPoolExecutor(8) as pool:
     # The pause lets no older backup overlap one that is kept.
     for numbers in range(500), range(500, count):

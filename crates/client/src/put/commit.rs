@@ -21,15 +21,15 @@ impl Commit<'_> {
         let Backup { session, key, options, .. } = self.backup;
         let (mut receipt, carried) = tree.ready_to_commit().await?;
         let mut facts = self.facts(findings, receipt.subtree.bytes);
-        // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it.
-        if let Some(started) = options.started.filter(|it| it.elapsed() > roots::START_SLACK)
-            && options.began.get().is_none()
-        {
+        // Dated by its end, a backup that has waited would pass for newer than those that have overtaken it. Even the
+        // smallest may yet wait in its commit.
+        if let Some(started) = options.started.filter(|_| options.began.get().is_none()) {
             let time = session.client.time_of_start(key, started).boxed().await?;
             options.began.get_or_init(|| time);
         }
         facts.is_unproved |= options.is_unproved || is_late(options);
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
+        let mut failure = Error::EXPIRED;
         for _ in 0..MAX_TRIES {
             session.client.gateways.saw_epoch(receipt.epoch);
             let asked_in = session.client.gateways.epoch();
@@ -60,24 +60,34 @@ impl Commit<'_> {
                 // No attempt can have taken effect, so a new request cannot create a second version. If the receipt
                 // has been renewed meanwhile, only the request has expired.
                 Err(Error::Refused(api::Error::Expired)) if receipt.epoch > asked_in => {}
+                // A later commit of this machine has overtaken it, so the grid could not tell that it is still wanted.
+                Err(Error::Refused(api::Error::Conflict)) => {
+                    let why = "later backups of this key keep overtaking this one".into();
+                    (facts.order, failure) = (self.write_order(), Error::TimedOut(api::Error::Unavailable(why)));
+                    continue;
+                }
                 Err(lost @ Error::Refused(api::Error::Lost(_))) => return Err(lost),
                 Err(error) if error.is_expired() => self.upload.receipts.discard(&[receipt]),
                 Err(error) => return Err(error),
             }
             receipt = tree.receipt().await?;
         }
-        Err(Error::EXPIRED)
+        Err(failure)
+    }
+
+    fn write_order(&self) -> Option<WriteOrder> {
+        let Backup { session, options, .. } = self.backup;
+        let (epoch, (boot, uptime)) = (session.client.gateways.epoch(), options.uptime?());
+        Some(WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 })
     }
 
     fn facts(&self, mut findings: Findings, bytes: u64) -> Facts {
-        let Backup { session, options, .. } = self.backup;
+        let options = self.backup.options;
         findings.add(options.findings.clone());
         findings.is_unproved |= options.last_check.as_ref().is_some_and(|check| !check.is_proved());
-        let epoch = session.client.gateways.epoch();
-        let order = options.uptime.map(|read| read());
         Facts {
             place: options.place,
-            order: order.map(|(boot, uptime)| WriteOrder { epoch, boot, uptime_ms: uptime.as_millis() as u64 }),
+            order: self.write_order(),
             new_percent: (!options.is_unrelated).then(|| options.progress.new_percent_of(bytes).min(100)),
             ..findings.into_facts(options.kind, &self.upload.sealer)
         }

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Node,
-    leader::tickets::{Removal, TICKETS_LAPSE_WITHIN},
+    leader::tickets::{Removal, TICKETS_LAPSE_WITHIN, Tickets},
 };
 
 const CALLS_AT_ONCE: usize = 32;
@@ -48,22 +48,34 @@ impl Node {
     pub(crate) async fn write_root(&self, write: WriteRoot) -> Result<Option<Root>, Fault> {
         let leader = self.leaders.get(write.leader)?;
         let removal = write.request.displaces_versions().then(|| Removal::of(&write.request, write.by.readable()));
-        let outcome = leader.write_root(write).await;
-        let Some(removal) = removal else { return outcome };
+        let Some(removal) = removal else { return leader.write_root(write).await };
         let router = &Gateway::new(self, Grant::retention(Domain::SHARED), None).router;
+        leader.tickets().enter(router.map.current()?.collection.epoch);
+        // Nobody is to see a successor gone while it is relied on. The leader turns such a displacement away by itself.
+        if write.request.displacement().is_none() {
+            end_reliances(router, leader.tickets(), &removal).boxed().await?;
+        }
+        let outcome = leader.write_root(write).await;
         if outcome.is_ok() {
             leader.tickets().stop_inherited(|lapse| void_or_outlast(router, Domain::ANY, lapse).boxed()).await;
         }
-        let void = |domain| tickets::void_all(router, (domain, TicketUse::Displacement)).boxed();
-        let stopped = leader.tickets().stop_relying(&removal, void).await;
-        let why = |error| format!("older versions may be being deleted in favour of this one: {error}");
-        outcome.and_then(|root| stopped.map(|()| root).map_err(|error| Fault::NotNow(why(error))))
+        let ended = end_reliances(router, leader.tickets(), &removal).boxed().await;
+        outcome.and_then(|root| ended.map(|()| root))
     }
 }
 
+async fn end_reliances(router: &Router, of_leader: &Tickets, removal: &Removal) -> Result<(), Fault> {
+    // No client has such a ticket, so this disturbs nobody, and only waits for the batches that are under way.
+    let hear_from_all = || tickets::void_all(router, (Domain::ANY, TicketUse::Client)).boxed();
+    let void = |domain| tickets::void_all(router, (domain, TicketUse::Displacement)).boxed();
+    let why = |error| Fault::NotNow(format!("older versions may be being deleted in favour of this one: {error}"));
+    of_leader.stop_lapsed(removal, hear_from_all).await.map_err(why)?;
+    of_leader.stop_relying(removal, void).await.map_err(why)
+}
+
 impl Gateway {
-    pub(super) fn needs_a_ticket(&self, displacement: &Displacement) -> bool {
-        self.grant.serial == Serial::RETENTION || displacement.reaches_elsewhere()
+    pub(super) fn needs_a_ticket(&self, request: &RootRequest, displacement: &Displacement) -> bool {
+        self.grant.serial == Serial::RETENTION || displacement.reaches_elsewhere() || request.ticket.is_some()
     }
 
     /// Sends a request for each key that loses versions. `is_awaited` is asked after the tickets have been taken.
@@ -92,7 +104,7 @@ impl Gateway {
         let (mut retries, mut in_doubt) = (self.router.retries().for_a_leader(), false);
         loop {
             let before = pending.len();
-            match self.try_displacing(&mut pending, &successors, ignores_proof, is_awaited).await {
+            match self.try_displacing(request, &mut pending, &successors, ignores_proof, is_awaited).await {
                 Ok(()) => return Ok(()),
                 // R2: the leader may have forgotten an attempt that succeeded.
                 Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
@@ -113,6 +125,7 @@ impl Gateway {
     /// Takes the requests that succeed out of `pending`.
     async fn try_displacing(
         &self,
+        asked: &RootRequest,
         pending: &mut Vec<RootRequest>,
         successors: &ByKey,
         ignores_proof: bool,
@@ -125,8 +138,11 @@ impl Gateway {
         if !is_awaited() {
             return Err(Error::Unavailable("the deletion is no longer wanted".into()));
         }
-        if !self.rely_on(&map, successors, ignores_proof).await? {
+        let do_stand = self.rely_on(&map, successors, ignores_proof).await?;
+        if !do_stand {
             gridvault_protocol::mark("a deletion whose successor in another key is gone");
+        }
+        if !do_stand || self.has_a_void_ticket(asked).await? {
             pending.iter_mut().for_each(|request| request.doom(Error::Conflict));
         }
         let mut writes = Vec::new();
@@ -147,6 +163,13 @@ impl Gateway {
         let mut is_pending = is_pending.into_iter();
         pending.retain(|_| is_pending.next() == Some(true));
         outcome
+    }
+
+    /// Whoever voids a client's ticket after this has looked voids the displacement's own next.
+    async fn has_a_void_ticket(&self, asked: &RootRequest) -> Result<bool> {
+        let Some(ticket) = asked.ticket else { return Ok(false) };
+        let present = tickets::take(&self.router, (self.grant.domain, TicketUse::Client), &asked.key).await?;
+        Ok(!ticket.is_of_the_generation_of(present))
     }
 
     async fn take_ticket(&self, supernode: &Supernode) -> Result<RootTicket> {

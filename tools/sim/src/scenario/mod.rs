@@ -78,6 +78,20 @@ impl SimGrid {
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
     }
 
+    /// A small backup that tells its start and its machine's uptime, as the command line's does.
+    pub fn begin_dated_back_up(
+        &self,
+        name: &str,
+        uptime: fn() -> (u64, Duration),
+    ) -> JoinHandle<Result<Root, gridvault_client::Error>> {
+        let (key, content) = (key(name), self.data(100));
+        self.begin(name, move |user| async move {
+            let started = Some(tokio::time::Instant::now());
+            let options = gridvault_client::PutOptions { started, uptime: Some(uptime), ..Default::default() };
+            user.put(&key, &content, futures::stream::iter([Ok(content.clone())]), options).await
+        })
+    }
+
     pub fn begin_sealed_back_up(&self, by: &Grant, name: &str) -> JoinHandle<Result<(), gridvault_client::Error>> {
         let (by, key, content) = (by.clone(), key(name), self.data(100));
         self.begin(name, |user| async move {

@@ -1,14 +1,17 @@
 //! R24: a deletion in favour of other versions does not land once those are gone, however late it comes.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use gridvault_api::{
     Act, AdminCommand, AdminReply, Deletion, Displacement, Error, Facts, Grant, Kind, NewBlock, RequestId, Retention,
-    Role, Root, RootRequest, Serial, Shelf, Version, WriteOrder,
+    Role, Root, RootRequest, RootTicket, Serial, Shelf, Version, WriteOrder,
 };
 use gridvault_block::{Child, Epoch, Receipt};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::leader::{Rely, TakeTicket, TicketUse, WriteRoot};
+use gridvault_wire::leader::{Rely, TakeTicket, TicketUse, VoidTickets, WriteRoot};
 use tokio::time::sleep;
 
 use super::{
@@ -225,6 +228,76 @@ fn r24_only_a_new_leader_voids_the_tickets_for_a_version_that_nothing_is_known_t
             grid.ask(node, &WriteRoot { leader, by: acme.into(), request: RootRequest { ticket, ..request } }).is_err(),
             is_new
         );
+    }
+}
+
+#[test]
+fn r24_a_removal_waits_for_every_leaders_word_however_old_the_reliance_is() {
+    for epochs_pass in [false, true] {
+        let (grid, acme) = grid_with_an_old_term();
+        let [old, new] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
+        change(&grid, &acme, "db/1", displacement(&old, &[&new])).unwrap();
+        (0..2).filter(|_| epochs_pass).for_each(|_| grid.collect());
+        grid.wait(Duration::from_secs(600));
+        grid.hold(Leg::Request, |_, _: VoidTickets| true);
+        let removing = grid.begin_root_as(&grid.peers()[0], acme.clone(), request_on(&grid, &new, Deletion::of(&new)));
+        grid.wait(Duration::from_secs(4));
+        let found = grid.call_as(&grid.peers()[0], acme, async |it| it.look_up(new.key.clone(), None).await);
+        assert_eq!((removing.is_finished(), found.is_err()), (epochs_pass, epochs_pass));
+        grid.let_go();
+        assert_eq!(grid.finish(removing), Ok(None));
+    }
+}
+
+#[test]
+fn r2_a_clients_ticket_stops_a_displacement_too_and_lapses_only_if_it_asks_for_that() {
+    let (grid, acme) = grid_with_an_old_term();
+    let (node, key) = (&grid.peers()[0], || "db".parse().unwrap());
+    let [a, b, c, newest] = ["db"; 4].map(|key| put(&grid, &acme, key));
+    let take = || grid.call_as(node, acme.clone(), async |it| it.ticket(key()).await).unwrap();
+    let send = |ticket: RootTicket, action: gridvault_api::Action| {
+        let id = RequestId(grid.data(16)[..].try_into().unwrap());
+        let request = RootRequest { ticket: Some(ticket), ..RootRequest::new(id, grid.epoch(), key(), action) };
+        grid.begin_root_as(node, acme.clone(), request)
+    };
+    let (void, old) = (|| grid.call_as(node, acme.clone(), async |it| it.void_tickets().await).unwrap(), take());
+    grid.wait(RootTicket::LASTS);
+    assert_eq!(grid.finish(send(old.lapsing(), Deletion::of(&a).into())), Err(Error::Conflict));
+    assert_eq!(grid.finish(send(take().lapsing(), Deletion::of(&a).into())), Ok(None));
+    assert_eq!(grid.finish(send(old, displacement(&b, &[&newest]).into())), Ok(None));
+
+    grid.hold(Leg::Request, |_, write: WriteRoot| write.request.displacement().is_some());
+    let under_way = send(old, displacement(&c, &[&newest]).into());
+    grid.wait(Duration::from_millis(300));
+    void();
+    grid.let_go();
+    assert_eq!(grid.finish(under_way), Err(Error::Conflict));
+    assert_eq!(left(&grid, &acme, Shelf::Versions), "db:3 db:4");
+}
+
+#[test]
+fn r2_a_commit_that_a_later_one_has_overtaken_lands_only_if_its_client_still_waits() {
+    static SECONDS: AtomicU64 = AtomicU64::new(0);
+    let uptime = || (1, Duration::from_secs(SECONDS.fetch_add(5, Relaxed)));
+    for gives_up in [true, false] {
+        let grid = SimGrid::new(7, Shape::default());
+        let first_ms = SECONDS.load(Relaxed) * 1000;
+        grid.hold(Leg::Request, move |_, write: WriteRoot| {
+            write.request.retention().and_then(|it| it.facts.order).is_some_and(|it| it.uptime_ms == first_ms)
+        });
+        let slow = grid.begin_dated_back_up("db", uptime);
+        grid.wait(Duration::from_secs(5));
+        let quick = grid.finish(grid.begin_dated_back_up("db", uptime)).unwrap();
+        gives_up.then(|| slow.abort());
+        grid.let_go();
+        grid.wait(Duration::from_secs(5));
+        grid.assert_reached("a commit that a later one has overtaken");
+        let newest = grid.call(&grid.peers()[0], async |it| it.look_up(quick.key.clone(), None).await).unwrap();
+        assert_eq!(newest.version == quick.version, gives_up);
+        if !gives_up {
+            assert_eq!(grid.finish(slow).unwrap().version, newest.version);
+            assert!(newest.began_ms < quick.began_ms, "it is dated by its end");
+        }
     }
 }
 

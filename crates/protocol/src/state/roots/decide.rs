@@ -21,6 +21,10 @@ use crate::{
 
 /// A run takes under 32 bytes of a record (R19).
 const MAX_DELETED_RUNS: usize = MAX_PROPOSAL_BYTES / 32;
+/// Commits of one machine that were made within so long of each other may land in either order.
+const AT_ONCE_WITHIN_MS: u64 = 1000;
+/// How many of a key's last versions a commit is compared with, so that its cost does not grow with the key.
+const MAX_OVERTAKERS: usize = 64;
 
 /// What a leader knows of a request besides its content: who sent it, when, and what the map says.
 #[derive(Clone, Debug)]
@@ -223,6 +227,10 @@ impl Draft<'_> {
             self.drop_predecessor_of(&root);
             return Ok(there);
         }
+        if self.is_overtaken(&root) {
+            crate::mark("a commit that a later one has overtaken");
+            return Err(Error::Conflict);
+        }
         self.delete()?;
         if root.is_unfinished() {
             let last_of_key = self.roots.unfinished_of(&key).next_back().map(|it| it.version);
@@ -242,6 +250,20 @@ impl Draft<'_> {
             self.audit(Act::Held { key, domain, version, until_ms });
         }
         Ok(root)
+    }
+
+    /// R2: whether the machine that made `new` has made a later version of the key while `new` was on its way. Its client may
+    /// have given up long ago. One that still waits makes a new request.
+    fn is_overtaken(&self, new: &Root) -> bool {
+        let is_a_backup = matches!(new.facts.kind, Kind::Stream | Kind::Directory) && !new.is_unfinished();
+        let Some(order) = new.facts.order.filter(|it| it.boot != 0 && is_a_backup && !new.is_copy()) else {
+            return false;
+        };
+        let versions = self.roots.versions_of(&new.key).range(Version(0)..=Version(u64::MAX)).rev();
+        // A virtual machine that is set back keeps its boot and counts again, so the dates must agree.
+        let meanwhile = versions.take(MAX_OVERTAKERS).filter(|it| (new.began_ms..=new.time_ms).contains(&it.time_ms));
+        let mut orders = meanwhile.filter(|it| it.domain == new.domain).filter_map(|it| it.facts.order);
+        orders.any(|it| it.boot == order.boot && it.uptime_ms.saturating_sub(order.uptime_ms) > AT_ONCE_WITHIN_MS)
     }
 
     /// The root as it is if it becomes its key's newest version.
