@@ -302,6 +302,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 4134 [Slow sources left the disks idle](4134-slow-sources-left-the-disks-idle.md)
 - 4310 [One source for Linux and Windows](4310-one-source-for-windows.md)
 - 4360 [Testing the client for Windows, and the hashes of small files](4360-testing-the-client-for-windows.md)
+- 5100 [Late S3 requests](5100-late-s3-requests.md)
+- 5101 [A command that reads a pipe](5101-a-command-that-reads-a-pipe.md)
 
 ## Testing
 

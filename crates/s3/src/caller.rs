@@ -3,13 +3,14 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    ops::Deref,
+    sync::{Arc, OnceLock, atomic::AtomicU8},
     time::Duration,
 };
 
 use async_trait::async_trait;
 use futures::stream;
-use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Serial, Token, TokenKey};
+use gridvault_api::{AdminCommand, AdminReply, Grant, Key, RESERVED_KEYS, Retention, Role, Serial, Token, TokenKey};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use hyper::{
@@ -24,11 +25,12 @@ use s3s::{
     dto::Owner,
     s3_error,
 };
+use tokio::time::Instant;
 
 use crate::{
     Connect, MAX_XML_BYTES,
     errors::InS3Terms,
-    http::{Head, Permit, SharedBody, Verified, check_document, check_head},
+    http::{Head, Permit, Sent, SharedBody, Verified, check_document, check_head},
     memory::{Memory, RequestMemory},
     record::Record,
     revocation::Watcher,
@@ -43,18 +45,34 @@ const REQUEST_BYTES: u64 = 1 << 20;
 /// The memory reserved for each byte of an XML body. A reply may repeat it, and escaping makes a quote six bytes.
 const PER_DOCUMENT_BYTE: u64 = 6;
 
-/// The sender of a request, with its clients of the grid. They all carry the token's grid, serial number and domain,
-/// so they work in no other grid, and stop working when it is revoked.
+/// The sender of one request.
 pub struct Caller {
+    lane: Arc<Lane>,
+    /// The earliest moment at which it may have sent that.
+    pub sent: Instant,
+    pub grid_level: Arc<AtomicU8>,
+}
+
+impl Deref for Caller {
+    type Target = Lane;
+
+    fn deref(&self) -> &Lane {
+        &self.lane
+    }
+}
+
+/// A token, with its clients of the grid. They all carry the token's grid, serial number and domain,
+/// so they work in no other grid, and stop working when it is revoked.
+pub struct Lane {
     pub grant: Grant,
     /// The client for objects. The grid limits it to the token's role and prefix, whatever the endpoint does.
     pub client: Client,
     /// The client for writing a version under a legal hold, which exceeds any lock limit. Use it only after
-    /// [`Caller::may_lock_for`].
+    /// [`Self::may_lock_for`].
     pub legal_hold_client: Client,
-    /// The client for the endpoint's own records, under reserved keys. Use it only after [`Caller::may`].
+    /// The client for the endpoint's own records, under reserved keys. Use it only after [`Self::may`].
     pub records_client: Client,
-    /// The client, with an administrator's role, that amends tags and holds. Use it only after [`Caller::may`].
+    /// The client, with an administrator's role, that amends tags and holds. Use it only after [`Self::may`].
     pub amend_client: Client,
     /// The client that sees all keys of the domain. Use it only to learn whether a bucket exists.
     pub domain_client: Client,
@@ -66,7 +84,7 @@ pub struct Caller {
 /// Makes a client of the grid with a token for the grant.
 type ConnectAs = Arc<dyn Fn(&Grant) -> Client + Send + Sync>;
 
-impl Caller {
+impl Lane {
     fn new(grant: &Grant, connect: &ConnectAs, memory: Memory, watcher: Arc<Watcher>) -> Self {
         let client = |role, prefix: &str| connect(&Grant { role, prefix: prefix.into(), ..grant.clone() });
         // Cap the role: an administrator would also see other domains' objects, and apply its own buckets' settings to
@@ -99,6 +117,14 @@ impl Caller {
     /// Checks that the token may set a retention of this length, in either mode.
     pub fn may_lock_for(&self, length_ms: u64) -> S3Result<()> {
         self.grant.may_lock_for(Duration::from_millis(length_ms)).map_err(|why| s3_error!(AccessDenied, "{why}"))
+    }
+
+    /// For how long the domain locks every new version, if it does.
+    pub async fn lock_of_domain(&self) -> S3Result<Option<Duration>> {
+        let AdminReply::Domains(domains) = self.domain_client.execute(AdminCommand::ListDomains).await.s3()? else {
+            return Err(s3_error!(InternalError));
+        };
+        Ok(domains.values().find(|it| it.number == self.grant.domain).and_then(|it| it.settings.lock_for))
     }
 
     pub fn may_see_bucket(&self, bucket: &str) -> S3Result<()> {
@@ -170,13 +196,20 @@ pub struct Callers {
     key: TokenKey,
     connect: Arc<Connect>,
     grid: Arc<OnceLock<u64>>,
+    grid_level: Arc<AtomicU8>,
     memory: Memory,
-    by_access_key: Mutex<BTreeMap<String, Vec<Arc<Caller>>>>,
+    by_access_key: Mutex<BTreeMap<String, Vec<Arc<Lane>>>>,
 }
 
 impl Callers {
-    pub fn new(key: TokenKey, connect: Connect, grid: Arc<OnceLock<u64>>, memory: Memory) -> Self {
-        Self { key, connect: connect.into(), grid, memory, by_access_key: Mutex::default() }
+    pub fn new(
+        key: TokenKey,
+        connect: Connect,
+        grid: Arc<OnceLock<u64>>,
+        grid_level: Arc<AtomicU8>,
+        memory: Memory,
+    ) -> Self {
+        Self { key, connect: connect.into(), grid, grid_level, memory, by_access_key: Mutex::default() }
     }
 
     fn connect_to(&self, grid: Option<u64>) -> ConnectAs {
@@ -188,15 +221,17 @@ impl Callers {
     pub fn for_retention(&self) -> impl Fn(Domain) -> Caller + Send + Sync + use<> {
         let (key, connect, grid, memory) =
             (self.key.clone(), self.connect.clone(), self.grid.clone(), self.memory.clone());
-        let own = Self { key, connect, grid, memory, by_access_key: Mutex::default() };
+        let own =
+            Self { key, connect, grid, grid_level: self.grid_level.clone(), memory, by_access_key: Mutex::default() };
         move |domain| {
             let connect = own.connect_to(own.grid.get().copied());
-            Caller::new(&Grant::retention(domain), &connect, own.memory.for_another_token(), Arc::default())
+            let lane = Lane::new(&Grant::retention(domain), &connect, own.memory.for_another_token(), Arc::default());
+            Caller { lane: lane.into(), sent: Instant::now(), grid_level: own.grid_level.clone() }
         }
     }
 
-    /// Returns the token's caller that has the fewest requests in progress.
-    fn caller(&self, access_key: &str) -> S3Result<Arc<Caller>> {
+    /// Returns the token's lane that has the fewest requests in progress.
+    fn lane(&self, access_key: &str) -> S3Result<Arc<Lane>> {
         let (grant, grid) = Token::decode(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
         // The grid would refuse it too, but only as a gateway that is down does. A retry may reach another endpoint.
         if grid.zip(self.grid.get()).is_some_and(|(named, own)| named != *own) {
@@ -206,13 +241,13 @@ impl Callers {
         if let Some(lane) = callers.get(access_key).into_iter().flatten().min_by_key(|lane| Arc::strong_count(lane)) {
             return Ok(lane.clone());
         }
-        let is_idle = |lanes: &Vec<Arc<Caller>>| lanes.iter().all(|lane| Arc::strong_count(lane) == 1);
+        let is_idle = |lanes: &Vec<Arc<Lane>>| lanes.iter().all(|lane| Arc::strong_count(lane) == 1);
         if callers.len() >= MAX_IDLE && callers.values().filter(|lanes| is_idle(lanes)).count() >= MAX_IDLE {
             callers.retain(|_, lanes| !is_idle(lanes) || rand::random());
         }
         let connect = self.connect_to(grid);
         let (memory, watcher) = (self.memory.for_another_token(), Arc::<Watcher>::default());
-        let lanes = [(); LANES].map(|()| Arc::new(Caller::new(&grant, &connect, memory.clone(), watcher.clone())));
+        let lanes = [(); LANES].map(|()| Arc::new(Lane::new(&grant, &connect, memory.clone(), watcher.clone())));
         Ok(callers.entry(access_key.to_owned()).or_insert(lanes.into())[0].clone())
     }
 }
@@ -223,7 +258,8 @@ impl S3Access for Callers {
         let (head, sent): (Arc<Head>, Arc<Verified>) = (extension(request)?, extension(request)?);
         let operation = &*request.s3_op().name().to_owned();
         let body_kind = check_head(operation, &head, &sent.headers)?;
-        let caller = self.caller(&sent.access_key)?;
+        let (lane, grid_level) = (self.lane(&sent.access_key)?, self.grid_level.clone());
+        let caller = Arc::new(Caller { lane, sent: extension::<Sent>(request)?.0, grid_level });
         caller.grant.require(Role::Read, "use S3").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
         caller.check_expected_owner(&sent.headers)?;
 

@@ -32,6 +32,11 @@ pub fn from_grid(error: Error) -> S3Error {
     }
 }
 
+/// For a request without a condition of its own, whose client would not know what to do about a conflict.
+pub fn busy() -> S3Error {
+    s3_error!(SlowDown, "others keep changing this key; try again")
+}
+
 pub fn conflict() -> S3Error {
     conflict_for("others keep changing this key; try again")
 }

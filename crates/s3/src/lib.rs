@@ -9,6 +9,7 @@ mod bucket;
 mod caller;
 mod checksum;
 mod errors;
+mod fence;
 mod http;
 mod lifecycle;
 mod listing;
@@ -20,10 +21,11 @@ mod operations;
 mod record;
 mod retention;
 mod revocation;
+mod vigil;
 
 use std::{
     convert::Infallible,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU8},
     time::Duration,
 };
 
@@ -46,6 +48,7 @@ use crate::{
     memory::Memory,
     object::description::Description,
     record::Record,
+    vigil::Vigil,
 };
 
 /// The region that clients assume by default. Requests may be signed for others too.
@@ -62,6 +65,8 @@ pub struct Endpoint {
     pub connect: Connect,
     /// The grid that those clients keep to, once one of them has reached it.
     pub grid: Arc<OnceLock<u64>>,
+    /// That grid's level, or 0 until it is known.
+    pub grid_level: Arc<AtomicU8>,
     pub tls: Acceptor,
     /// Memory for the data of all requests together. It also decides how many connections there may be.
     pub memory_bytes: u64,
@@ -86,12 +91,15 @@ impl Endpoint {
             service.set_host(http::Hosts::new(self.dns_name.as_deref(), &self.certified_names));
             service
         });
-        let callers = Callers::new(self.token_key, self.connect, self.grid, Memory::new(self.memory_bytes));
+        let callers =
+            Callers::new(self.token_key, self.connect, self.grid, self.grid_level, Memory::new(self.memory_bytes));
         let caller_in = callers.for_retention();
         parsing.set_access(callers);
         verifying.set_route(http::Relay(parsing.build()));
+        let vigil = Arc::new(Vigil::default());
         tokio::select! {
-            never = http::serve(listener, self.tls, verifying.build(), self.memory_bytes) => never,
+            never = http::serve(listener, self.tls, verifying.build(), vigil.clone(), self.memory_bytes) => never,
+            never = vigil.keep(sweeper.clone()) => never,
             never = multipart::sweep::sweep_for_ever(sweeper, caller_in, self.abandon_after) => never,
         }
     }

@@ -2,6 +2,10 @@
 
 use std::{
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -120,10 +124,12 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     tokio::spawn(keep_discovering_gateways(own_client.clone()));
     let (grid, announcer, program) = (own_pass.grid(), own_client.clone(), super::program());
     let connect = move |token| own_client.sibling(connect::connector(own_pass.sibling(&token), Default::default()));
+    let grid_level = Arc::<AtomicU8>::default();
     let endpoint = gridvault_s3::Endpoint {
         token_key,
         connect: Box::new(connect),
         grid,
+        grid_level: grid_level.clone(),
         tls: if options.plain == Some(true) { Acceptor::default() } else { security.http_acceptor()? },
         memory_bytes: options.memory.map_or(MEMORY_BYTES, Size::bytes),
         abandon_after: options.abandon_after.map_or(ABANDON_AFTER, Span::duration),
@@ -133,7 +139,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     // The address alone is the same on all machines whose endpoints listen behind a proxy.
     let name = format!("{}/{}", super::host_name()?, listener.local_addr()?);
-    let announce = || announce(&announcer, &name, &program);
+    let announce = || announce(&announcer, &name, &program, &grid_level);
     tokio::time::timeout(FIRST_ANSWER_WITHIN, announce()).await.unwrap_or(Ok(())).context(CANNOT_RUN)?;
     let keep_announcing = async {
         loop {
@@ -152,9 +158,14 @@ async fn serve(options: Options) -> anyhow::Result<()> {
 
 /// Tells the grid of this endpoint, so that no upgrade is finished without it. Its records in the grid are part of the
 /// level, so it must not serve a grid whose level it does not speak.
-async fn announce(client: &gridvault_client::Client, name: &str, program: &Program) -> Result<(), UnspokenLevel> {
+async fn announce(
+    client: &gridvault_client::Client,
+    name: &str,
+    program: &Program,
+    known: &AtomicU8,
+) -> Result<(), UnspokenLevel> {
     match client.execute(AdminCommand::AnnounceEndpoint { name: name.into(), program: program.clone() }).await {
-        Ok(AdminReply::Level(level)) => program.check_speaks(level),
+        Ok(AdminReply::Level(level)) => program.check_speaks(level).map(|()| known.store(level.0, Relaxed)),
         // The search for gateways warns of a grid that does not answer.
         _ => Ok(()),
     }

@@ -4,7 +4,9 @@ mod abandoned;
 mod clocks;
 mod copied;
 mod erased;
+mod late;
 mod lifecycle;
+mod locked;
 mod logged;
 mod mirrored_at_random;
 mod overtaken;
@@ -131,13 +133,24 @@ fn faketime() -> String {
 
 /// An endpoint in the test's own process, whose clients the test makes.
 fn serve_in_process<'a>(grid: &'a Grid, runtime: &Runtime, connect: gridvault_s3::Connect) -> Shell<'a> {
+    serve_and_sweep(grid, runtime, connect, Duration::from_secs(3600))
+}
+
+fn serve_and_sweep<'a>(
+    grid: &'a Grid,
+    runtime: &Runtime,
+    connect: gridvault_s3::Connect,
+    abandon_after: Duration,
+) -> Shell<'a> {
+    let token = ClientConfig::read(&grid.path("grid/client.toml")).unwrap().token;
     let endpoint = gridvault_s3::Endpoint {
         token_key: Credentials::load(&grid.path("grid/config/node-01")).unwrap().token_key().clone(),
         connect,
-        grid: Arc::default(),
+        grid: Arc::new(token.unwrap().stated_grid().unwrap().into()),
+        grid_level: Arc::new(api::Level::NEWEST.0.into()),
         tls: Acceptor::default(),
         memory_bytes: 64 * MIB,
-        abandon_after: Duration::from_secs(3600),
+        abandon_after,
         dns_name: None,
         certified_names: Vec::new(),
     };

@@ -8,12 +8,12 @@ use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{
     Closing, Deleted, Found, Recorded, Settings, Stage, Versioning, configure, edit, first_key, remove, replace,
-    settings,
+    settings, settle_closing,
 };
 use crate::{
     REGION,
     caller::Caller,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     multipart, names,
     record::{modified, now_ms, timestamp},
 };
@@ -57,13 +57,13 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
             _ if settings.protect_nothing() => remove(caller, bucket, version).await?,
             // Only a search for keys that follows the mark counts.
             Stage::Open => replace(caller, bucket, Some(version), &Closing(settings)).await.map(|_| false)?,
-            Stage::Closing => replace(caller, bucket, Some(version), &Deleted(settings)).await?,
+            Stage::Closing => settle_closing(caller, bucket, version, &Deleted(settings)).await?,
         };
         if is_deleted {
             return multipart::abort_all(caller, bucket).await;
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
 pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     caller::Caller,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     lifecycle::Rule,
     names,
     record::{Record, if_there},
@@ -34,7 +34,7 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// It also tells a bucket from an earlier one of its name.
-    created_ms: u64,
+    pub created_ms: u64,
     /// Off by default, as in S3, whose clients expect an overwrite or a delete to free space. Turn it on to keep what
     /// those would remove (journal 154 says what they do without it). The gain was not measured.
     pub versioning: Versioning,
@@ -219,10 +219,10 @@ async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> 
             return Ok(());
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
-/// False if the record is no longer at `version`.
+/// A request's first change to the record. False if that is no longer at `version`.
 async fn replace(
     caller: &Caller,
     bucket: &str,
@@ -230,16 +230,38 @@ async fn replace(
     record: &(impl Record + Sync),
 ) -> S3Result<bool> {
     let key = names::bucket(bucket)?;
-    let (delete, only_if) = (version.map(Deletion::Through), Some(Condition::still(version)));
-    let retention = Retention { replaces: delete, ..caller.record_retention(&key, record).await? };
-    let change = Change { only_if, ..retention.into() };
+    let change = caller.fenced(&key, replacement(caller, &key, version, record).await?).await?;
     Ok(caller.records_client.change(&key, change).await.unless_conflict()?.is_some())
+}
+
+/// Ends a deletion that has begun, in either way. Whoever has overtaken that has ended it too, so it needs no fence.
+async fn settle_closing(
+    caller: &Caller,
+    bucket: &str,
+    version: Version,
+    record: &(impl Record + Sync),
+) -> S3Result<bool> {
+    let key = names::bucket(bucket)?;
+    let change = replacement(caller, &key, Some(version), record).await?;
+    Ok(caller.records_client.change(&key, change).await.unless_conflict()?.is_some())
+}
+
+async fn replacement(
+    caller: &Caller,
+    key: &Key,
+    version: Option<Version>,
+    record: &(impl Record + Sync),
+) -> S3Result<Change> {
+    let retention =
+        Retention { replaces: version.map(Deletion::Through), ..caller.record_retention(key, record).await? };
+    Ok(Change { only_if: Some(Condition::still(version)), ..retention.into() })
 }
 
 /// False if the record is no longer at `version`.
 async fn remove(caller: &Caller, bucket: &str, version: Version) -> S3Result<bool> {
+    let key = names::bucket(bucket)?;
     let change = Change { only_if: Some(Condition::Newest(version)), ..Deletion::Through(version).into() };
-    Ok(caller.records_client.change(&names::bucket(bucket)?, change).await.unless_conflict()?.is_some())
+    Ok(caller.records_client.change(&key, caller.fenced(&key, change).await?).await.unless_conflict()?.is_some())
 }
 
 /// Call this between committing a version in that incarnation of a bucket and acknowledging it. It thwarts a deletion of
@@ -249,7 +271,8 @@ pub async fn keep(caller: &Caller, bucket: &str, incarnation: Option<u64>) -> S3
     for _ in 0..MAX_ATTEMPTS {
         let is_that_bucket = |it: &Recorded| it.stage != Stage::Deleted && it.settings.created_ms == incarnation;
         let Some(recorded) = Recorded::look_up(caller, bucket).await?.filter(is_that_bucket) else { break };
-        if recorded.stage == Stage::Open || replace(caller, bucket, Some(recorded.version), &recorded.settings).await? {
+        if recorded.stage == Stage::Open || settle_closing(caller, bucket, recorded.version, &recorded.settings).await?
+        {
             return Ok(());
         }
     }
@@ -270,7 +293,7 @@ async fn adopt(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3R
             return Ok(());
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
 pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {

@@ -26,7 +26,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::{Body, s3_error, service::S3Service};
 use tokio::{
     net::{TcpListener, TcpStream},
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tracing::Instrument;
 
@@ -39,7 +39,7 @@ pub use self::{
     screen::{Head, check_head, signed_hash},
     verified::{Relay, Verified, as_sent},
 };
-use crate::memory::RequestMemory;
+use crate::{memory::RequestMemory, vigil::Vigil};
 
 /// How long a request's head may take to arrive, and so also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,7 +53,17 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// reads, and that count against no token.
 const UNSENT_BYTES: usize = 128 << 10;
 
-pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service, memory_bytes: u64) -> Infallible {
+/// See [`Vigil::sent`].
+#[derive(Clone)]
+pub struct Sent(pub Instant);
+
+pub async fn serve(
+    listener: TcpListener,
+    tls: Acceptor,
+    service: S3Service,
+    vigil: Arc<Vigil>,
+    memory_bytes: u64,
+) -> Infallible {
     let (handshake_limiter, connections) = (HandshakeLimiter::default(), Connections::new(memory_bytes));
     loop {
         let (socket, from) = match listener.accept().await {
@@ -64,12 +74,12 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service, mem
                 continue;
             }
         };
-        let (handshake, permit, tls, service) =
-            (handshake_limiter.enter(from.ip()), connections.permit(), tls.clone(), service.clone());
+        let (handshake, permit) = (handshake_limiter.enter(from.ip()), connections.permit());
+        let (tls, service, vigil) = (tls.clone(), service.clone(), vigil.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = open(socket, tls, service, permit.clone()) => {}
+                () = open(socket, tls, service, &vigil, permit.clone()) => {}
                 Err(error) = handshake.authenticate(permit.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
                 () = permit.until_revoked() => tracing::debug!(%from, "closing: the token has been revoked"),
             }
@@ -77,7 +87,7 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service, mem
     }
 }
 
-async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<Permit>) {
+async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, vigil: &Vigil, permit: Arc<Permit>) {
     // A failure only makes the connection slower.
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
@@ -92,7 +102,7 @@ async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<
     let answer = service_fn(|request| async {
         let id = RequestId::new();
         let span = tracing::info_span!("request", id = id.as_str());
-        let mut response = answer(request, &service, permit.clone(), &id).instrument(span).await;
+        let mut response = answer(request, &service, vigil, permit.clone(), &id).instrument(span).await;
         id.stamp(&mut response);
         Ok::<_, Infallible>(response)
     });
@@ -104,11 +114,17 @@ async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<
 async fn answer(
     request: Request<Incoming>,
     service: &S3Service,
+    vigil: &Vigil,
     permit: Arc<Permit>,
     id: &RequestId,
 ) -> Response<Body> {
     let (mut head, body) = request.into_parts();
-    let prepared = screen::prepare(&mut head);
+    let mut prepared = screen::prepare(&mut head);
+    let dates = prepared.as_ref().ok().and_then(|parsed| parsed.dates(&head.headers));
+    head.extensions.insert(Sent(vigil.sent(dates.as_ref())));
+    if let Some(dates) = &dates {
+        prepared = vigil.check(dates).await.and(prepared);
+    }
     let body = incoming::Shared::new(&head.headers, body);
     let memory = RequestMemory::default();
     head.extensions.insert(memory.clone());

@@ -14,6 +14,7 @@ use super::{
     allowed::{Allowed, Body, is_allowed_value, is_screened_header, lists},
     signature::{Signature, V4_PARAMETERS},
 };
+use crate::vigil::Dates;
 
 pub const PAYLOAD_HASH: &str = "x-amz-content-sha256";
 pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
@@ -30,6 +31,8 @@ const ONE_ETAG: &str = "if-match if-none-match x-amz-copy-source-if-match x-amz-
 const READ_FIRST: &str = "authorization content-type host";
 /// The longest header or parameter. An error may quote one at several times its length, and no token pays for that.
 const MAX_FIELD_BYTES: usize = 16 << 10;
+/// How wrong `s3s` lets a client's clock be.
+const MAX_SKEW_MS: u64 = 15 * 60 * 1000;
 
 /// A request's head, as [`prepare`] has understood it.
 pub struct Head {
@@ -42,6 +45,28 @@ impl Head {
     pub fn without_signature(&self, uri: &Uri) -> S3Result<Uri> {
         let query = serde_urlencoded::to_string(Vec::from_iter(self.parameters())).map_err(S3Error::internal_error)?;
         format!("{}?{query}", uri.path()).trim_end_matches('?').parse().map_err(|_| s3_error!(InvalidURI))
+    }
+
+    /// `None` if they are garbled, which `s3s` refuses.
+    pub fn dates(&self, headers: &HeaderMap) -> Option<Dates> {
+        let parameter = |name| self.query.parameters.get(name);
+        let expires_ms = |name| Some(parameter(name)?.parse::<u64>().ok()?.saturating_mul(1000));
+        let date_ms = |text: &str| {
+            let date = jiff::civil::DateTime::strptime("%Y%m%dT%H%M%SZ", text).ok()?;
+            u64::try_from(jiff::tz::Offset::UTC.to_timestamp(date).ok()?.as_millisecond()).ok()
+        };
+        let (from_ms, until_ms, signed_ms) = match self.signature {
+            Signature::V2InQuery => (0, expires_ms("Expires")?, None),
+            Signature::V4InQuery(_) => {
+                let date_ms = date_ms(parameter("X-Amz-Date")?)?;
+                (date_ms, date_ms.saturating_add(expires_ms("X-Amz-Expires")?), None)
+            }
+            Signature::V4InHeader(_) => {
+                let date_ms = date_ms(headers.get("x-amz-date")?.to_str().ok()?)?;
+                (date_ms, date_ms + MAX_SKEW_MS, Some(date_ms + 1000))
+            }
+        };
+        Some(Dates { valid: from_ms.saturating_sub(MAX_SKEW_MS)..=until_ms, signed_ms })
     }
 
     fn parameters(&self) -> impl Iterator<Item = (&String, &String)> {

@@ -54,6 +54,20 @@ pub fn due<'a>(rules: &[&Rule], versions: &'a [Root], now_ms: u64) -> Due<'a> {
     Due { noncurrent, current: (is_due && !newest.is_copy()).then_some(newest) }
 }
 
+/// What a write or a deletion would have freed at once in a bucket without versioning, but for a lock that has ended since.
+/// The bucket has been there since `created_ms`.
+pub fn spared_by_a_lock(versions: &[Root], created_ms: u64, now_ms: u64) -> Due<'_> {
+    let is_its_own = |root: &Root| !root.is_copy() && !matches!(root.facts.kind, Kind::Stream | Kind::Directory);
+    let Some((newest, older)) = versions.split_last().filter(|_| versions.iter().all(is_its_own)) else {
+        return Due::default();
+    };
+    if newest.by_append || !newest.is_believed(now_ms) || newest.time_ms < created_ms {
+        return Due::default();
+    }
+    let noncurrent = older.iter().filter(|root| root.was_locked_on_arrival && !root.is_locked(now_ms)).collect();
+    Due { noncurrent, current: (older.is_empty() && newest.is_delete_marker()).then_some(newest) }
+}
+
 impl<'a> Due<'a> {
     pub fn takes(&self, root: &Root) -> bool {
         self.noncurrent.binary_search_by_key(&root.order(), |it| it.order()).is_ok()
@@ -84,6 +98,27 @@ mod tests {
     fn going(rule: &Rule, versions: &[Root], day: u64) -> Vec<u64> {
         let Due { noncurrent, current } = due(&[rule], versions, day * DAY_MS);
         noncurrent.into_iter().chain(current).map(|root| root.version.0).collect()
+    }
+
+    #[test]
+    fn only_what_a_writer_has_replaced_goes_when_its_lock_ends() {
+        let locked = |day| Root {
+            was_locked_on_arrival: true,
+            locked_until_ms: (day + 7) * DAY_MS,
+            ..version(day, Kind::Object)
+        };
+        let freed = |versions: &[Root], created_ms| {
+            let Due { noncurrent, current } = spared_by_a_lock(versions, created_ms, 20 * DAY_MS);
+            Vec::from_iter(noncurrent.into_iter().chain(current).map(|root| root.version.0))
+        };
+        let marker = version(19, Kind::DeleteMarker);
+        let usual = [locked(1), version(2, Kind::Object), locked(15), marker.clone()];
+        assert_eq!([freed(&usual, 0), freed(&usual, 1), freed(&[marker], 0)], [vec![1], vec![], vec![19]]);
+        assert!(freed(&[locked(1)], 0).is_empty());
+        let unproved = Root { facts: Facts { is_unproved: true, ..Facts::of(Kind::Object) }, ..locked(2) };
+        for newest in [Root { by_append: true, ..locked(2) }, unproved, version(2, Kind::Stream)] {
+            assert!(freed(&[locked(1), newest], 0).is_empty());
+        }
     }
 
     #[test]

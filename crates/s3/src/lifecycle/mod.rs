@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use s3s::{S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
-use crate::{bucket, caller::Caller};
+use crate::{bucket, caller::Caller, errors::InS3Terms};
 
 /// The rules' share of a bucket's record.
 const MAX_BYTES: usize = 7 << 10;
@@ -126,7 +126,9 @@ pub async fn set(caller: &Caller, bucket: &str, rules: &[Rule]) -> S3Result<()> 
         settings.lifecycle = rules.into();
         Ok(())
     };
-    bucket::configure(caller, bucket, set).await
+    bucket::configure(caller, bucket, set).await?;
+    // Even if nothing has changed, since an earlier attempt may have ended right here.
+    caller.client.void_tickets().await.s3()
 }
 
 pub async fn get(caller: &Caller, bucket: &str) -> S3Result<GetBucketLifecycleConfigurationOutput> {

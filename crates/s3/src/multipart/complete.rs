@@ -22,7 +22,7 @@ use crate::{
     bucket,
     caller::Caller,
     checksum::{Algorithm, Checksum, check_type, with_checksum},
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     memory::RequestMemory,
     names::UploadName,
     object::{
@@ -125,7 +125,7 @@ async fn complete_once(caller: &Caller, request: &S3Request<CompleteMultipartUpl
             return Err(error);
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
 fn chosen(input: &CompleteMultipartUploadInput) -> &[CompletedPart] {
@@ -163,11 +163,9 @@ async fn join(
     let roots: Vec<_> = parts.into_iter().map(|(_, root)| root).collect();
     let stretches = roots.iter().map(|root| (root.clone(), 0..root.bytes));
     let receipt = client.splice(&key, stretches.collect()).await.s3()?;
-    Ok((
-        Draft { key, description, protection: upload.protection, condition, on_top_of: None, blocks: Vec::new() },
-        receipt,
-        roots,
-    ))
+    let (protection, is_unproved) = (upload.protection, roots.iter().any(|part| part.facts.is_unproved));
+    let draft = Draft { key, description, protection, condition, on_top_of: None, blocks: Vec::new(), is_unproved };
+    Ok((draft, receipt, roots))
 }
 
 /// Deletes a completed upload's record, and then its parts. Given those, it lists nothing, since that would ask every

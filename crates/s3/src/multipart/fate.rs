@@ -15,10 +15,14 @@ use super::Upload;
 use crate::{
     caller::Caller,
     errors::{InS3Terms, conflict},
+    fence::deletions_after,
     names::UploadName,
     object::{Object, description::FirstDescription},
     record::Record,
 };
+
+/// How long the lack of a tombstone is believed. A supernode forgets one after some 150,000 later deletions.
+const TOMBSTONES_LAST_MS: u64 = 4 * 3_600_000;
 
 /// An upload's record.
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,12 +116,24 @@ impl Recorded {
                 if why == api::Error::Expired || why == api::Error::revoked(&caller.grant.name) =>
             {
                 let is_it = |it: &Object| it.description.is_of_upload(&name.id);
-                Ok(Object::newest_that(caller, &name.object, is_it).await?.map_or(Fate::Unknown, Fate::completed))
+                match Object::newest_that(caller, &name.object, is_it).await? {
+                    Some(made) => Ok(Fate::completed(made)),
+                    None => self.fate_without_an_object(caller, name).await,
+                }
             }
             // It remembers that it has refused the request, for a quota or a lock.
             Err(Error::Refused(api::Error::Denied(_))) => Ok(Fate::Open),
             made => Ok(made.s3()?.map(Object::from).map_or(Fate::Open, Fate::completed)),
         }
+    }
+
+    /// An object that was made and is gone has left a tombstone. `gc` makes the grid forget a request within seconds, but not that.
+    async fn fate_without_an_object(&self, caller: &Caller, name: &UploadName) -> S3Result<Fate> {
+        let BeganOn::Object(began_on) = self.state.began_on else { return Ok(Fate::Unknown) };
+        let now_ms = caller.client.grid_time(&name.object).await.s3()?.latest_ms;
+        let is_recent = now_ms.saturating_sub(self.root.arrived_ms) < TOMBSTONES_LAST_MS;
+        let is_open = is_recent && deletions_after(&caller.client, &name.object, began_on).await?.is_empty();
+        Ok(if is_open { Fate::Open } else { Fate::Unknown })
     }
 
     /// Takes back a claim whose request has failed, so that the upload stays open when the grid forgets that request.

@@ -9,7 +9,7 @@ pub mod sweep;
 use std::{future::ready, pin::pin};
 
 use futures::{FutureExt, TryStreamExt};
-use gridvault_api::{Condition, Deletion, Root, Version};
+use gridvault_api::{Condition, Deletion, Root, RootTicket, Version};
 use gridvault_client::{Change, Client};
 use s3s::{S3Request, S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use crate::{
     bucket,
     caller::Caller,
     checksum::Algorithm,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     names::{self, UploadName},
     object::{
         Object,
@@ -109,21 +109,33 @@ pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
 }
 
 /// False if the upload had ended already, in either way, or may have.
-pub async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> {
+async fn try_to_abort(caller: &Caller, name: &UploadName) -> S3Result<bool> {
     for _ in 0..MAX_ATTEMPTS {
         let Some(recorded) = Recorded::look_up(caller, name).await? else { return Ok(false) };
         let fate = recorded.settle(caller, name).await?;
-        if discard(&caller.records_client, name, recorded.root.version).await? {
+        if discard(&caller.records_client, name, recorded.root.version, None).await? {
             return Ok(matches!(fate, Fate::Open));
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
-/// Deletes an upload, unless its record is no longer at `version`. The record goes first, so that nobody finds an upload
-/// with missing parts. If this fails half way, the sweep deletes the remaining parts.
-async fn discard(records_client: &Client, name: &UploadName, version: Version) -> S3Result<bool> {
-    let change = Change { only_if: Some(Condition::Newest(version)), ..Deletion::Through(version).into() };
+/// Aborts an upload for a reason that was read after `ticket` had been taken for its record. It may do nothing.
+pub async fn abort_with_ticket(caller: &Caller, name: &UploadName, ticket: RootTicket) -> S3Result<()> {
+    let Some(recorded) = Recorded::look_up(caller, name).await? else { return Ok(()) };
+    recorded.settle(caller, name).await?;
+    discard(&caller.records_client, name, recorded.root.version, Some(ticket)).await.map(drop)
+}
+
+/// Deletes an upload, unless its record is no longer at `version` or the ticket is void. The record goes first, so that nobody
+/// finds an upload with missing parts. If this fails half way, the sweep deletes the remaining parts.
+async fn discard(
+    records_client: &Client,
+    name: &UploadName,
+    version: Version,
+    ticket: Option<RootTicket>,
+) -> S3Result<bool> {
+    let change = Change { only_if: Some(Condition::Newest(version)), ticket, ..Deletion::Through(version).into() };
     let deleted = records_client.change(&name.record()?, change).await;
     if deleted.unless_conflict()?.is_none() {
         return Ok(false);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gridvault_api::{Key, Retention, Root};
+use gridvault_api::{Facts, Key, Retention, Root};
 use gridvault_block::Receipt;
 use hyper::HeaderMap;
 use s3s::{
@@ -17,7 +17,7 @@ use crate::{
     body::{Body, MAX_BYTES, digests_of},
     caller::Caller,
     checksum::{Checksum, check_type, with_checksum},
-    errors::InS3Terms,
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     names::UploadName,
     object::{copy::source_of, description::Digest},
     record::{Record, modified},
@@ -40,9 +40,16 @@ impl Part {
         Digest { bytes: self.md5, parts: 0 }.into()
     }
 
-    async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt) -> S3Result<Root> {
-        let retention = Retention { metadata: self.encode()?, ..Retention::of(receipt) };
-        caller.records_client.change(key, retention).await.s3()?.ok_or_else(|| s3_error!(InternalError))
+    async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt, is_unproved: bool) -> S3Result<Root> {
+        let facts = Facts { is_unproved, ..Facts::default() };
+        let retention = Retention { metadata: self.encode()?, facts, ..Retention::of(receipt) };
+        for _ in 0..MAX_ATTEMPTS {
+            let change = caller.fenced(key, retention.clone().into()).await?;
+            if let Some(root) = caller.records_client.change(key, change).await.unless_conflict()? {
+                return root.ok_or_else(|| s3_error!(InternalError));
+            }
+        }
+        Err(busy())
     }
 }
 
@@ -80,7 +87,7 @@ pub async fn upload(
     let offset = likely_offset(caller, &name, input.part_number, body.bytes).await?;
     let received = body.store(caller, &name.object, Some(offset)).await?;
     let part = Part { md5: received.md5, checksum: received.checksum };
-    part.retain(caller, &key, received.receipt).await?;
+    part.retain(caller, &key, received.receipt, false).await?;
     let mut headers = HeaderMap::new();
     part.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers, checksum.kind()));
     Ok(S3Response::with_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, headers))
@@ -104,7 +111,7 @@ pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<Uploa
     };
     let receipt = client.splice(&key, vec![(source.root.clone(), range)]).await.s3()?;
     let part = Part { md5, checksum };
-    let root = part.retain(caller, &key, receipt).await?;
+    let root = part.retain(caller, &key, receipt, source.is_in_doubt()).await?;
     let result =
         CopyPartResult { e_tag: Some(part.etag()), last_modified: Some(modified(&root)), ..Default::default() };
     Ok(UploadPartCopyOutput {

@@ -31,13 +31,17 @@ pub async fn sweep_for_ever(
         if let Err(error) = apply_all(&records_client, &caller_in).await {
             tracing::warn!(%error, "cannot apply lifecycle rules");
         }
-        if let Err(error) = sweep(&records_client, abandon_after).await {
+        if let Err(error) = sweep(&records_client, &caller_in, abandon_after).await {
             tracing::warn!(%error, "cannot sweep away abandoned uploads");
         }
     }
 }
 
-async fn sweep(records_client: &Client, abandon_after: Duration) -> S3Result<()> {
+async fn sweep(
+    records_client: &Client,
+    caller_in: &(impl Fn(Domain) -> Caller + Sync),
+    abandon_after: Duration,
+) -> S3Result<()> {
     let mut records = pin!(records_client.list(UPLOADS, false));
     while let Some(record) = records.try_next().await.s3()? {
         // The grid has dated the upload and its parts, so only the grid's time says how old they are.
@@ -46,10 +50,13 @@ async fn sweep(records_client: &Client, abandon_after: Duration) -> S3Result<()>
         let Some(name) = UploadName::of_record(&record.key).filter(|_| record.arrived_ms < idle_since_ms) else {
             continue;
         };
+        // A part may come while this endpoint stalls.
+        let caller = caller_in(record.domain);
+        let ticket = caller.lapsing(caller.records_client.ticket(&record.key).await.s3()?);
         let parts = records_client.list(&name.parts(), false);
         if parts.try_all(|part| async move { part.arrived_ms < idle_since_ms }).await.s3()? {
             tracing::info!(object = ?name.object, name.id, "an upload has been abandoned");
-            discard(records_client, &name, record.version).await?;
+            discard(&caller.records_client, &name, record.version, Some(ticket)).await?;
         }
     }
     // An upload's record is written before its parts, so a part without a record is an orphan.

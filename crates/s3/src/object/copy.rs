@@ -6,7 +6,7 @@ use super::{
     Object,
     description::{Description, Digest},
     read::Preconditions,
-    write::Draft,
+    write::{Draft, WriteCondition},
 };
 use crate::{
     body::digests_of,
@@ -59,13 +59,13 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
 /// source, and otherwise reads again. Or it could bring old data back over a newer write. Likewise if the source is tagged
 /// meanwhile.
 pub async fn copy(caller: &Caller, request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
-    for _ in 1..MAX_ATTEMPTS {
+    for _ in 0..MAX_ATTEMPTS {
         match try_to_copy(caller, &request).await {
             Err(error) if *error.code() == *conflict().code() && is_onto_itself(&request.input) => {}
             outcome => return outcome,
         }
     }
-    try_to_copy(caller, &request).await
+    Err(WriteCondition::given(&request.headers)?.defeat())
 }
 
 fn is_onto_itself(input: &CopyObjectInput) -> bool {
@@ -83,6 +83,7 @@ async fn try_to_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S
     let (bucket, source) = futures::try_join!(bucket::settings(caller, &input.bucket), source_of!(caller, input))?;
     draft.protection.check(caller, &draft.key, &bucket).await?;
     draft.on_top_of = is_onto_itself(input).then(|| (newest.unwrap_or(source.root.version), source.root.clone()));
+    draft.is_unproved = source.is_in_doubt();
     let replaces_headers = is_replace(input.metadata_directive.as_ref().map(MetadataDirective::as_str))?;
     let algorithm = input.checksum_algorithm.as_ref().map(|name| Algorithm::named(name.as_str())).transpose()?;
     let changes_something = replaces_headers || algorithm.is_some() || input.storage_class.is_some();

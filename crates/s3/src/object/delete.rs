@@ -15,7 +15,7 @@ use super::{
 use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS},
     names,
 };
 
@@ -107,7 +107,7 @@ impl DeleteRequest {
         let receipt = caller.client.store(key, stream::empty()).await.s3()?;
         let description = Description { is_delete_marker: true, ..Description::default() };
         let (key, protection, condition) = (key.clone(), Protection::default(), self.condition.clone());
-        Draft { key, description, protection, condition, on_top_of: None, blocks: Vec::new() }
+        Draft { key, description, protection, condition, on_top_of: None, blocks: Vec::new(), is_unproved: false }
             .commit(caller, settings, receipt)
             .await
     }
@@ -131,7 +131,9 @@ impl DeleteRequest {
             let version = object.root.version;
             let (delete, only_if) = match self.version_id.as_deref() {
                 None => match History::up_to(caller, &object.root).await? {
-                    history if history.has_backups => return self.hide(caller, key, settings).await.map(Some),
+                    history if history.has_backups || history.has_locks() => {
+                        return self.hide(caller, key, settings).await.map(Some);
+                    }
                     // Conditional even if this request is not. A write that came in between may have been conditional,
                     // and then cannot be ordered after this deletion.
                     history => match history.deletion_of_all() {
@@ -146,13 +148,16 @@ impl DeleteRequest {
             };
             let amend = self.bypass(caller, &object);
             let client = if amend.is_some() { &caller.amend_client } else { &caller.client };
+            // A number names the same version however late it comes.
+            let is_timeless = self.version_id.as_deref().is_some_and(|id| id != NULL) && amend.is_none();
             let action = amend.map_or(Action::Delete(delete), Action::ReleaseAndDelete);
             let change = Change { only_if, ticket, ..action.into() };
+            let change = if is_timeless { change } else { caller.fenced(key, change).await? };
             if client.change(key, change).await.unless_conflict()?.is_some() {
                 return Ok(Some(object));
             }
         }
-        Err(conflict())
+        Err(self.condition.defeat())
     }
 
     /// Lifts a hold that is nothing but a retention in governance mode. The grid does so only if it deletes the version.

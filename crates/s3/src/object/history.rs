@@ -1,6 +1,6 @@
 //! Which of a key's versions S3 may replace or delete without being given their ids: only those that it wrote itself.
 
-use std::pin::pin;
+use std::{collections::BTreeMap, pin::pin};
 
 use futures::TryStreamExt;
 use gridvault_api::{Deletion, Key, ListRequest, Root, RootTicket, Version};
@@ -19,6 +19,8 @@ pub struct History {
     /// Whether any must stay: one that another program wrote, as `put` and `backup` do, or the copy of a version with an
     /// id. Its own bucket would have kept that one, whatever the settings are here.
     pub has_backups: bool,
+    /// Those of `own` that have a lock or a hold, and when that ends.
+    locks: BTreeMap<Version, u64>,
 }
 
 /// What a write that replaces the key's object does with the older versions.
@@ -26,7 +28,7 @@ pub struct History {
 pub struct Replacement {
     /// Deleted in the same step as the write.
     pub delete: Option<Deletion>,
-    /// Deleted after it, one by one, since backups lie between them.
+    /// Deleted after it, one by one, since backups or locked versions lie between them.
     pub leftovers: Vec<Version>,
     /// What the write may be called, if it lands directly on top of the versions that were seen.
     pub naming: Naming,
@@ -43,7 +45,7 @@ impl History {
             && !has_a_copy(caller, &newest.key).await?
         {
             history.add(newest);
-            return Ok(history);
+            return history.without_ended_locks(caller, &newest.key).await;
         }
         let add_if_older = |root: Root| {
             if root.order() < newest.order() {
@@ -52,7 +54,19 @@ impl History {
         };
         for_each_version(caller, &newest.key, add_if_older).await?;
         history.add(newest);
-        Ok(history)
+        history.without_ended_locks(caller, &newest.key).await
+    }
+
+    async fn without_ended_locks(mut self, caller: &Caller, key: &Key) -> s3s::S3Result<Self> {
+        if !self.locks.is_empty() {
+            let now_ms = caller.client.grid_time(key).await.s3()?.earliest_ms;
+            self.locks.retain(|_, until_ms| now_ms < *until_ms);
+        }
+        Ok(self)
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
     }
 
     fn add(&mut self, root: &Root) {
@@ -61,6 +75,7 @@ impl History {
             return;
         };
         self.own.push(root.version);
+        self.locks.extend(root.is_locked(0).then_some((root.version, root.locked_until_ms.max(root.held_until_ms))));
         self.nulls.extend(description.is_null().then_some(root.version));
     }
 
@@ -78,6 +93,11 @@ impl History {
     /// a deletion that is sent again would delete two versions.
     pub fn replacement(mut self, versioning: Versioning, ticket: Option<RootTicket>) -> Replacement {
         let replaced = if versioning == Versioning::Never { self.own.clone() } else { self.nulls.clone() };
+        // A refused deletion is logged, and looks like the work of a thief.
+        if replaced.iter().any(|version| self.locks.contains_key(version)) {
+            let leftovers = replaced.into_iter().filter(|version| !self.locks.contains_key(version)).collect();
+            return Replacement { delete: None, leftovers, naming: Naming::Numbered, ticket };
+        }
         if !self.has_backups && replaced == self.own {
             return Replacement {
                 delete: self.deletion_of_all(),

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Action, GridTime, Key, Role, Until};
+use gridvault_api::{self as api, Action, GridTime, Key, Role, Until};
+use gridvault_client::Error;
 use hyper::HeaderMap;
 use s3s::{S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
@@ -15,9 +16,10 @@ use super::{Object, description::Description};
 use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     record::{milliseconds, timestamp},
     retention::{DefaultLock, Holds, Mode},
+    vigil::SAME_CLOCK_MS,
 };
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -139,7 +141,7 @@ async fn until_it_finds_a_version<Attempt: Future<Output = S3Result<bool>>>(
             return Ok(());
         }
     }
-    Err(conflict())
+    Err(busy())
 }
 
 async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) -> S3Result<bool> {
@@ -153,7 +155,10 @@ async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) 
     let (mode, until_ms) = retention.unwrap_or((Mode::Governance, 0));
     caller.may_lock_for(until_ms.saturating_sub(latest_ms))?;
     let locked_until_ms = object.root.locked_until_ms;
-    if locked_until_ms > now_ms && (mode != Mode::Compliance || until_ms < locked_until_ms) {
+    if locked_until_ms > now_ms
+        && (until_ms < locked_until_ms
+            || mode != Mode::Compliance && !has_only_its_domains_lock(caller, &object).await?)
+    {
         return Err(s3_error!(AccessDenied, "a retention in compliance mode can only be extended"));
     }
     let bypasses = input.bypass_governance_retention == Some(true) && caller.grant.role == Role::Admin;
@@ -172,11 +177,18 @@ async fn try_to_set_retention(caller: &Caller, input: &PutObjectRetentionInput) 
     govern(&object)?;
     if mode == Mode::Compliance {
         let lock = Action::Lock { version: object.root.version, until: Until::At { time_ms: until_ms } };
-        if caller.client.change(&object.root.key, lock).await.if_found()?.is_none() {
-            return Ok(false);
+        match caller.client.change(&object.root.key, caller.fenced(&object.root.key, lock.into()).await?).await {
+            Err(Error::Refused(api::Error::Conflict | api::Error::NotFound(_))) => return Ok(false),
+            locked => drop(locked.s3()?),
         }
     }
     object.amend(caller, govern).await
+}
+
+/// No client has chosen compliance mode for such an object, so it may get a longer retention in either mode.
+async fn has_only_its_domains_lock(caller: &Caller, Object { root, .. }: &Object) -> S3Result<bool> {
+    let length = Duration::from_millis(root.locked_until_ms.saturating_sub(root.arrived_ms + SAME_CLOCK_MS));
+    Ok(!root.was_locked_later && caller.lock_of_domain().await?.is_some_and(|demanded| length <= demanded))
 }
 
 async fn try_to_set_legal_hold(caller: &Caller, input: &PutObjectLegalHoldInput) -> S3Result<bool> {

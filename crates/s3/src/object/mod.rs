@@ -21,7 +21,7 @@ use self::description::{Annotation, Description};
 use crate::{
     bucket::{self, Versioning},
     caller::Caller,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy},
     names,
     record::Record,
     retention::Holds,
@@ -143,6 +143,11 @@ impl Object {
         (!self.description.is_null()).then(|| self.root.version.to_string())
     }
 
+    /// Whether it displaces no other version, so that a copy of its data must not either (R25).
+    pub fn is_in_doubt(&self) -> bool {
+        !self.root.facts.is_sound() || self.root.lacks_proof() || self.root.facts.is_disowned
+    }
+
     pub fn etag(&self) -> ETag {
         self.description.etag.into()
     }
@@ -180,7 +185,7 @@ impl Object {
             annotation: Annotation::new(description.tags.clone(), description.holds).encode()?,
             held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
         };
-        let change = Change { only_if, ..amendment.into() };
+        let change = caller.fenced(key, Change { only_if, ..amendment.into() }).await?;
         Ok(caller.amend_client.change(key, change).await.unless_conflict()?.flatten().map(Self::from))
     }
 
@@ -195,7 +200,7 @@ impl Object {
                 None => return Ok(false),
             }
         }
-        Err(conflict())
+        Err(busy())
     }
 }
 

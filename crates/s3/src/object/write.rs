@@ -7,7 +7,7 @@ use gridvault_api::{self as api, Condition, Facts, Key, NewBlock, Retention, Rol
 use gridvault_block::Receipt;
 use gridvault_client::{Change, Error, RequestName};
 use hyper::{HeaderMap, header};
-use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use super::{
     Object,
@@ -21,7 +21,7 @@ use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
     checksum::check_type,
-    errors::{InS3Terms, MAX_ATTEMPTS, conflict, conflict_for},
+    errors::{InS3Terms, MAX_ATTEMPTS, busy, conflict, conflict_for},
     names,
     record::Record,
 };
@@ -47,6 +47,11 @@ impl WriteCondition {
                 .map_err(|_| s3_error!(InvalidArgument, "If-Match is not an ETag")),
             _ => Err(s3_error!(NotImplemented, "a write takes either If-Match or `If-None-Match: *`")),
         }
+    }
+
+    /// The answer to a request that has lost too many races.
+    pub fn defeat(&self) -> S3Error {
+        if matches!(self, Self::Anything) { busy() } else { conflict() }
     }
 
     pub fn check(&self, newest: Option<&Object>) -> S3Result<()> {
@@ -76,6 +81,8 @@ pub struct Draft {
     pub on_top_of: Option<(Version, Root)>,
     /// See [`Change::blocks`].
     pub blocks: Vec<NewBlock>,
+    /// Some of its data is copied from a version that displaces no other.
+    pub is_unproved: bool,
 }
 
 impl Draft {
@@ -90,6 +97,7 @@ impl Draft {
             condition: WriteCondition::given(headers)?,
             on_top_of: None,
             blocks: Vec::new(),
+            is_unproved: false,
         })
     }
 
@@ -114,7 +122,7 @@ impl Draft {
         let client = if holds.is_legal() { &caller.legal_hold_client } else { &caller.client };
         let is_conditional = !matches!(self.condition, WriteCondition::Anything) || self.on_top_of.is_some();
         // If the old version cannot be deleted, it stays as an older version, and the write goes ahead.
-        let mut may_delete = caller.grant.role >= Role::Write;
+        let mut may_delete = caller.grant.role >= Role::Write && !self.is_unproved;
         for attempt in 0..MAX_ATTEMPTS {
             // To guess that the key is new would spare this, but a token has only so much room for refusals.
             let newest_matters = is_conditional || bucket.versioning != Versioning::Enabled;
@@ -131,7 +139,8 @@ impl Draft {
             self.description.naming = if insists { naming } else { Naming::Numbered };
             let (boot, uptime) = gridvault_os::uptime();
             let order = WriteOrder { epoch: receipt.epoch, boot, uptime_ms: uptime.as_millis() as u64 };
-            let facts = Facts { order: Some(order), ..Facts::of(self.description.kind()) };
+            let facts =
+                Facts { order: Some(order), is_unproved: self.is_unproved, ..Facts::of(self.description.kind()) };
             let (metadata, held_until_ms) = (self.description.encode_for(&facts)?, holds.until_ms());
             let retention =
                 Retention { metadata, facts, replaces: delete, lock, held_until_ms, ..Retention::of(receipt) };
@@ -140,6 +149,7 @@ impl Draft {
                 None => insists.then(|| Condition::still(version)),
             };
             let change = Change { action: retention.into(), only_if, ticket, blocks: self.blocks.clone() };
+            let change = caller.fenced(&self.key, change).await?;
             match client.change_announced(&self.key, change, &announce).await? {
                 Err(Error::Refused(api::Error::Conflict)) if self.on_top_of.is_some() => break,
                 Err(Error::Refused(api::Error::Conflict)) => {}
@@ -152,7 +162,7 @@ impl Draft {
                 }
             }
         }
-        Err(conflict())
+        Err(if self.on_top_of.is_some() { conflict() } else { self.condition.defeat() })
     }
 }
 
@@ -170,14 +180,7 @@ async fn replacement(
         Some(Object { root, .. }) if may_delete => {
             let (versioning, ticket) = bucket::versioning_with_ticket(caller, &root.key).await?;
             if versioning == bucket.versioning {
-                let replacement = History::up_to(caller, &root).await?.replacement(versioning, Some(ticket));
-                // A refused deletion is logged, and looks like the work of a thief.
-                let would_be_refused = replacement.delete.is_some_and(|it| it.names(root.version))
-                    && root.is_locked(0)
-                    && root.is_locked(caller.client.grid_time(&root.key).await.s3()?.earliest_ms);
-                if !would_be_refused {
-                    return Ok(replacement);
-                }
+                return Ok(History::up_to(caller, &root).await?.replacement(versioning, Some(ticket)));
             }
         }
         Some(_) => {}
@@ -241,5 +244,5 @@ pub async fn set_tags(
             return Ok(object.stated_id());
         }
     }
-    Err(conflict())
+    Err(busy())
 }

@@ -333,3 +333,24 @@ fn rules_that_are_put_again_at_the_second_site_become_its_own() {
     Shell::new(&second).run(put);
     assert!(!is_a_copy());
 }
+
+#[test]
+fn r25_a_copy_through_s3_is_as_unproved_as_its_source() {
+    let grid = crate::harness::Grid::up("");
+    super::Shell::new(&grid).run(
+        "aws s3 mb s3://dumps; head -c 20000000 /dev/urandom >large; echo small >small
+         for name in small large; do
+             aws s3 cp $name s3://dumps/$name; cat $name | gridvault put dumps/cut-$name
+             aws s3 cp --copy-props none s3://dumps/$name s3://dumps/whole-$name
+             aws s3 cp --copy-props none s3://dumps/cut-$name s3://dumps/$name
+         done
+         gridvault expire dumps --keep-last 1",
+    );
+    for name in ["small", "large"] {
+        let marks = |key: &str| {
+            let versions = grid.run(&format!("ls dumps/{key} --versions --json")).json_lines();
+            Vec::from_iter(versions.iter().map(|it| it["unproved"] == true))
+        };
+        assert_eq!([marks(name), marks(&format!("whole-{name}"))], [vec![false, true], vec![false]]);
+    }
+}

@@ -3,6 +3,7 @@
 use std::{
     sync::{Arc, LazyLock, mpsc},
     thread,
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -16,8 +17,8 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
 };
 
-use super::{Shell, serve_in_process};
-use crate::harness::Grid;
+use super::{Shell, serve_and_sweep, serve_in_process};
+use crate::harness::{Grid, wait_until};
 
 /// A gateway that holds the chosen root requests back until `gate` has a permit for it, or is closed.
 struct Stalling {
@@ -107,9 +108,53 @@ impl AdminApi for Stalling {
     }
 }
 
+fn stalling(
+    grid: &Grid,
+    runtime: &Runtime,
+    stalls_at: fn(&RootRequest) -> bool,
+    shared: (mpsc::Sender<bool>, Arc<Semaphore>),
+) -> gridvault_s3::Connect {
+    let config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
+    let host = runtime.block_on(async { OsHost::current() });
+    Box::new(move |token| {
+        let (pass, shared) =
+            (ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap(), shared.clone());
+        let stalling = move |to: &str| {
+            let (remote, (stalled, gate)) = (Remote::new(to, &pass, Arc::default())?, shared.clone());
+            Ok(Arc::new(Stalling { remote, stalls_at, stalled, gate }) as _)
+        };
+        Client::new(host.clone(), config.gateways.clone(), stalling, Options::default())
+    })
+}
+
+/// Runs `meanwhile` while an endpoint holds back the first root request of a lifecycle pass. Returns once that has its answer,
+/// and the endpoint has come to its next, for which a part without an upload is planted.
+pub fn stall_a_rule(grid: &Grid, meanwhile: impl FnOnce()) {
+    let (runtime, gate, (stalled, has_stalled)) =
+        (Runtime::new().unwrap(), Arc::new(Semaphore::new(0)), mpsc::channel());
+    grid.shell(r#"gridvault put ".gridvault/s3/parts/b/orphan$(printf '\001')id/00001" -- echo part"#).succeeds();
+    serve_and_sweep(
+        grid,
+        &runtime,
+        stalling(grid, &runtime, |_| true, (stalled, gate.clone())),
+        Duration::from_secs(4),
+    );
+    let until_stalled = || wait_until("the endpoint sends a root request", || has_stalled.try_recv().is_ok());
+    until_stalled();
+    meanwhile();
+    gate.add_permits(1);
+    until_stalled();
+}
+
 /// Runs `slow` until it stalls, then all of `quick`, and then the rest of `slow`, whose output it returns.
-fn overtake(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quick: &str) -> String {
+pub fn overtake(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quick: &str) -> String {
     stall(shell, slow, stalls_at, |_| drop(shell.run(quick)))
+}
+
+/// Like [`overtake`], but `slow` is sent again if `quick` has taken so long that the endpoint asks for that.
+fn overtake_and_retry(shell: &Shell, slow: &str, stalls_at: fn(&RootRequest) -> bool, quick: &str) -> String {
+    let answer = overtake(shell, slow, stalls_at, quick);
+    if answer.contains("overtaken") { shell.run(slow) } else { answer }
 }
 
 /// Like [`overtake`], but `meanwhile` is given a function that runs the rest of `slow`, in case it should end sooner.
@@ -120,19 +165,9 @@ fn stall(
     meanwhile: impl FnOnce(&(dyn Fn() -> String + Sync)) + Send,
 ) -> String {
     let (runtime, gate) = (Runtime::new().unwrap(), Arc::new(Semaphore::new(0)));
-    let config = ClientConfig::read(&shell.grid.path("grid/client.toml")).unwrap();
-    let (host, (ended, has_stalled)) = (runtime.block_on(async { OsHost::current() }), mpsc::channel());
-    let shared = (ended.clone(), gate.clone());
-    let connect = move |token| {
-        let (pass, shared) =
-            (ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap(), shared.clone());
-        let stalling = move |to: &str| {
-            let (remote, (stalled, gate)) = (Remote::new(to, &pass, Arc::default())?, shared.clone());
-            Ok(Arc::new(Stalling { remote, stalls_at, stalled, gate }) as _)
-        };
-        Client::new(host.clone(), config.gateways.clone(), stalling, Options::default())
-    };
-    let url = &serve_in_process(shell.grid, &runtime, Box::new(connect)).variables["AWS_ENDPOINT_URL"];
+    let (ended, has_stalled) = mpsc::channel();
+    let connect = stalling(shell.grid, &runtime, stalls_at, (ended.clone(), gate.clone()));
+    let url = &serve_in_process(shell.grid, &runtime, connect).variables["AWS_ENDPOINT_URL"];
     let stalling = shell.clone().with("AWS_ENDPOINT_URL", url).with("AWS_MAX_ATTEMPTS", "1");
     thread::scope(|scope| {
         let slow = scope.spawn(|| (stalling.run(&format!("{slow} 2>&1 || true")), ended.send(false)).0);
@@ -146,11 +181,11 @@ fn stall(
     })
 }
 
-const KEEP_VERSIONS: &str = "aws s3api put-bucket-versioning --bucket $B --versioning-configuration Status=Enabled";
-const PUT: &str = "aws s3api put-object --bucket $B --key a --query VersionId --output text";
+pub const KEEP_VERSIONS: &str = "aws s3api put-bucket-versioning --bucket $B --versioning-configuration Status=Enabled";
+pub const PUT: &str = "aws s3api put-object --bucket $B --key a --query VersionId --output text";
 const DELETE_BUCKET: &str = "aws s3api delete-bucket --bucket $B";
 
-fn is_of_an_object(request: &RootRequest) -> bool {
+pub fn is_of_an_object(request: &RootRequest) -> bool {
     !request.key.is_reserved()
 }
 
@@ -273,8 +308,8 @@ fn a_deletion_aborts_no_upload_of_a_bucket_that_has_been_made_again() {
     shell.run("aws s3api list-multipart-uploads --bucket $B | grep new");
 }
 
-const TAG: &str = "aws s3api put-object-tagging --bucket $B --key a --tagging 'TagSet=[{Key=colour,Value=red}]'";
-const TAGS: &str = "aws s3api get-object-tagging --bucket $B --key a --query TagSet[].Value --output text";
+pub const TAG: &str = "aws s3api put-object-tagging --bucket $B --key a --tagging 'TagSet=[{Key=colour,Value=red}]'";
+pub const TAGS: &str = "aws s3api get-object-tagging --bucket $B --key a --query TagSet[].Value --output text";
 const TOUCH: &str = "aws s3api copy-object --bucket $B --key a --metadata-directive REPLACE --copy-source $B/a";
 
 #[test]
@@ -283,7 +318,7 @@ fn tags_that_are_overtaken_go_to_the_object_that_is_there_then() {
     for (bucket, set_up, rival) in [("put", ":", PUT), ("copied", ":", TOUCH), ("versioned", KEEP_VERSIONS, TOUCH)] {
         let shell = Shell::new(&grid).with("B", bucket);
         shell.run(&format!("aws s3 mb s3://$B; {set_up}; {PUT}"));
-        let answer = overtake(&shell, TAG, is_of_an_object, rival);
+        let answer = overtake_and_retry(&shell, TAG, is_of_an_object, rival);
         assert_eq!(shell.run(TAGS), "red\n", "{bucket}: {answer}");
     }
 }
@@ -310,18 +345,18 @@ fn a_hold_or_a_retention_whose_version_is_deleted_meanwhile_goes_to_the_one_that
         let shell = Shell::new(&grid).with("B", bucket);
         shell.run(&format!("aws s3api create-bucket --bucket $B --object-lock-enabled-for-bucket; {PUT}; {PUT}"));
         let protect = format!("aws s3api {call} --bucket $B --key a");
-        assert_eq!(overtake(&shell, &protect, is_of_an_object, "gridvault rm $B/a --version 2"), "");
+        assert_eq!(overtake_and_retry(&shell, &protect, is_of_an_object, "gridvault rm $B/a --version 2"), "");
         grid.run(&format!("rm {bucket}/a")).exits(77);
     }
 }
 
-const BEGIN_UPLOAD: &str = r#"echo -n old >part; echo -n newer >newer
+pub const BEGIN_UPLOAD: &str = r#"echo -n old >part; echo -n newer >newer
     aws s3api create-multipart-upload --bucket $B --key a --query UploadId --output text >id
     aws s3api upload-part --bucket $B --key a --upload-id $(cat id) --part-number 1 --body part \
         --query '{Parts: [{ETag: ETag, PartNumber: `1`}]}' >parts"#;
-const COMPLETE: &str =
+pub const COMPLETE: &str =
     "aws s3api complete-multipart-upload --bucket $B --key a --upload-id $(cat id) --multipart-upload file://parts";
-const PUT_NEWER: &str = "aws s3 cp --quiet newer s3://$B/a";
+pub const PUT_NEWER: &str = "aws s3 cp --quiet newer s3://$B/a";
 /// After this, the grid has forgotten the earlier requests.
 const COLLECT: &str = "gridvault gc; gridvault gc";
 
