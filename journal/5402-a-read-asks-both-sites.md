@@ -21,5 +21,6 @@ a copy of the first site's newest. Otherwise the writer's uptime does, if the da
 A read of the newest version needs both sites, or a flag. It lists the key's versions at each, and `ls` all versions under its
 prefix. A mount asks only as it starts.
 
-A signature does not cover a version's id or date, since a grid assigns those. So a `copy` token at the standby can store an old
-version of the client's again, as a copy with a new date, and a read then takes that.
+A signature does not cover a version's id or date, since a grid assigns those. So another token at the standby could store an old
+version of the client's anew. An original therefore counts only if the twin has written it, and a copy only if no other version at
+either site bears its signature. A `copy` token that has kept a version which both sites have since deleted can still do so.

@@ -6,7 +6,7 @@ use futures::{
     TryFutureExt, TryStreamExt,
     future::{ready, try_join},
 };
-use gridvault_api::{Key, ListRequest, Root, Shelf, VersionId};
+use gridvault_api::{Key, ListRequest, Root, Serial, Shelf, VersionId};
 
 use crate::{Client, Error, Result, sync::tombstones};
 
@@ -38,8 +38,13 @@ pub struct SiteError {
 }
 
 impl Client {
-    /// Asks this client's first site and its `standby`. A key is left out if the first site has its newest version.
-    pub async fn ask_both(&self, standby: &Client, among: Among<'_>) -> Result<BTreeMap<Key, AtStandby>, SiteError> {
+    /// Asks this client's first site and its `standby`, where its token is `twin`. A key is left out if the first site has its newest version.
+    pub async fn ask_both(
+        &self,
+        standby: &Client,
+        twin: Serial,
+        among: Among<'_>,
+    ) -> Result<BTreeMap<Key, AtStandby>, SiteError> {
         let at = |is_at_standby| move |error| SiteError { is_at_standby, error };
         let (here, there) =
             try_join(self.among(among).map_err(at(false)), standby.among(among).map_err(at(true))).await?;
@@ -47,9 +52,16 @@ impl Client {
         let lacking = Vec::from_iter(there.iter().filter(|root| !present.contains(&root.id)));
         let known = &present | &self.deleted(among, &lacking).await.map_err(at(false))?;
         let newest_here = BTreeMap::from_iter(here.iter().map(|root| (&root.key, root)));
+        let mut bearers = BTreeMap::<_, BTreeSet<_>>::new();
+        here.iter().chain(&there).for_each(|root| _ = bearers.entry(root.facts.signature).or_default().insert(root.id));
+        // A signature covers no id or date, so another token could store an old version anew with it.
+        let is_own = |root: &Root| match root.is_copy() {
+            true => self.has_signed(root) && bearers[&root.facts.signature].len() == 1,
+            false => self.has_signed(root) && root.token == twin,
+        };
         let judge = |of_key: &[Root]| {
             let key = &of_key[0].key;
-            Some((key.clone(), judge(newest_here.get(key).copied(), of_key, &known, |it| self.has_signed(it))?))
+            Some((key.clone(), judge(newest_here.get(key).copied(), of_key, &known, is_own)?))
         };
         Ok(there.chunk_by(|a, b| a.key == b.key).filter_map(judge).collect())
     }

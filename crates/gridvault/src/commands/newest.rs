@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use gridvault_api::{Key, Root, rfc3339};
 use gridvault_client::{Among, AtStandby, Client, Options, SiteError};
 
@@ -56,6 +56,7 @@ impl Scope {
     /// What the standby has that may be newer. Empty if there is none, or if a site has been chosen.
     pub async fn ask_both(&self, grid: &GridArgs, among: Among<'_>) -> anyhow::Result<BTreeMap<Key, AtStandby>> {
         let Some(standby) = self.at_standby(grid)? else { return Ok(BTreeMap::new()) };
+        let twin = standby.config.grant().context("the standby's token is not valid")?.serial;
         let brief = |client: &Client| {
             let options = client.options();
             client.with_options(Options {
@@ -64,7 +65,7 @@ impl Scope {
                 ..options
             })
         };
-        match brief(&self.client).ask_both(&brief(&standby.client), among).await {
+        match brief(&self.client).ask_both(&brief(&standby.client), twin, among).await {
             Ok(found) => Ok(found),
             Err(SiteError { is_at_standby: false, error }) => Err(error.into()),
             Err(SiteError { error, .. }) => {

@@ -2,7 +2,10 @@
 
 use std::{fs, thread};
 
-use gridvault_api::{AdminApi, AdminCommand, AdminReply, SiteCommand};
+use gridvault_api::{
+    AdminApi, AdminCommand, AdminReply, BlockApi, Facts, QueryIntent, RequestId, Retention, RootRequest, SiteCommand,
+    Version,
+};
 use serde_json::Value;
 
 use crate::{
@@ -37,6 +40,7 @@ fn waiting(grid: &Grid, sync: &str) -> String {
 #[test]
 fn a_new_tenant_keeps_its_contract_whichever_way_the_settings_are_synced() {
     let (first, second) = two_grids();
+    sh(&first, &format!("gridvault put old -- echo x; gridvault {SETTINGS}; gridvault {SYNC_BACK}"));
     second.run("token create own --role append --domain own").succeeds();
     second.run("domain set own --quota 1GiB --keep-daily 14 --require-secret").succeeds();
     let agreed = contract(&second, "own");
@@ -279,9 +283,23 @@ fn a_client_with_a_standby_reads_the_newest_that_it_has_stored_at_either_site() 
     assert!(client("mount mnt").exits(1).stderr.contains("--first-site"));
 
     // Neither a version of another writer counts, nor an older one, nor one that the first site has deleted.
+    second.token("other", "--role append --domain acme");
     second.run("put db --domain acme -- echo forged").succeeds();
     assert_eq!(get(""), "tuesday\n");
     client("put db -- echo wednesday").succeeds();
+    assert_eq!(get(""), "wednesday\n");
+    // Nor does Monday's, if another token stores it anew with its signature.
+    let monday = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let standby = second.gateway_as("other.toml");
+        let old = standby.look_up("db".parse().unwrap(), Some(Version(1))).await.unwrap();
+        let answers = standby.query(vec![old.address], QueryIntent::Find).await.unwrap();
+        let facts = Facts { origin: None, order: None, ..old.facts };
+        let (metadata, salt) = (old.metadata, Some(old.salt));
+        let retention = Retention { facts, metadata, salt, ..Retention::of(*answers[0].receipt().unwrap()) };
+        let request = RootRequest::new(RequestId([7; 16]), retention.receipt.epoch, old.key, retention);
+        standby.commit(Vec::new(), request, &|| true).await.unwrap().unwrap()
+    });
+    assert!(monday.facts.signature.is_some());
     assert_eq!(get(""), "wednesday\n");
     client("put gone -- echo mistake").succeeds();
     first.run("sync --to second.toml").succeeds();
