@@ -30,6 +30,7 @@ fn outlasts(role: Role, at: usize, is_revoked: bool) -> bool {
         pair(first, role, second).await;
         target.keep_last("db", 1).await;
         let good = target.add_version("db").await;
+        target.sync_to(source, &SyncOptions::default()).await.unwrap();
         back_up(source, [role, Role::Append][at]).await;
         source.sync_to(target, &SyncOptions::default()).await.unwrap();
         if is_revoked {
