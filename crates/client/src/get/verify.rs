@@ -38,6 +38,10 @@ pub enum Substitute {
     Spare,
     /// In other versions, which may be deleted at any time.
     OtherVersions,
+    /// The version is sealed, and this client lacks its secret. It has a whole spare of its size, which was not read.
+    UnreadSpare,
+    /// Likewise sealed, without such a spare. Only its owner can tell whether other versions have that content.
+    Unknown,
 }
 
 impl Client {
@@ -104,9 +108,11 @@ impl Client {
     }
 
     /// For a version that has failed [`Self::verify`]: reads it as a restore does, with substitutes. `None` if it cannot
-    /// be restored that way either, as far as this client can tell.
+    /// be restored that way either.
     pub async fn verify_with_substitutes(&self, root: &Root, progress: &Progress) -> Result<Option<Substitute>> {
-        if !root.facts.has_deltas || self.unseal(root).is_err() {
+        let unsealed = self.unseal(root);
+        let lacks_the_secret = matches!(unsealed, Err(BadSeal::NoSecret(_) | BadSeal::OtherSecret { .. }));
+        if !root.facts.has_deltas || (unsealed.is_err() && !lacks_the_secret) {
             return Ok(None);
         }
         let restores = async |reader| match verify_stream(reader, root, progress).await {
@@ -117,10 +123,16 @@ impl Client {
             let is_its_own = |it: &Root| ready(it.key == key && it.domain == root.domain);
             for spare in self.list_unfinished(key.as_str()).try_filter(is_its_own).try_collect::<Vec<_>>().await? {
                 let is_whole = self.check_trees(&[&spare]).await == [Wholeness::Whole];
-                if is_whole && restores(self.open(root).with_spare(root, spare)).await? {
+                if lacks_the_secret && is_whole && spare.bytes == root.bytes {
+                    return Ok(Some(Substitute::UnreadSpare));
+                }
+                if !lacks_the_secret && is_whole && restores(self.open(root).with_spare(root, spare)).await? {
                     return Ok(Some(Substitute::Spare));
                 }
             }
+        }
+        if lacks_the_secret {
+            return Ok(Some(Substitute::Unknown));
         }
         Ok(restores(self.open(root)).await?.then_some(Substitute::OtherVersions))
     }

@@ -11,6 +11,9 @@ use tokio::time::{Instant, sleep};
 use super::console::{self, note};
 use crate::units::parse_duration;
 
+/// A node may seem down for a moment while the grid is busy.
+const HARM_LASTS: Duration = Duration::from_secs(15);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The nodes to restart, in this order [default: all that are up]
@@ -38,7 +41,7 @@ pub async fn run(client: &Client, Args { mut names, wait, by, command }: Args) -
     if let Some(unknown) = names.iter().find(|name| nodes.iter().all(|node| node.name != **name)) {
         bail!("there is no node named {unknown}");
     }
-    let mut status = until_whole(client, &[], wait).await.context("no node has been restarted")?;
+    let mut status = until_whole(client, &[], 0, wait).await.context("no node has been restarted")?;
     ensure!(
         status.nodes.iter().all(|node| !node.up || !node.mounts.is_empty()),
         "this grid's release does not show whether a node has restarted; use the `gridvault` of that release"
@@ -53,7 +56,7 @@ pub async fn run(client: &Client, Args { mut names, wait, by, command }: Args) -
             ));
         }
     }
-    let mut left = names.clone();
+    let (mut left, mut restarted) = (names.clone(), Vec::new());
     while !left.is_empty() {
         let done = names.len() - left.len();
         let group = take_next(&mut left, by, &status)?;
@@ -61,7 +64,10 @@ pub async fn run(client: &Client, Args { mut names, wait, by, command }: Args) -
         note(format_args!("Restarting {shown} ({} of {})", done + group.len(), names.len()));
         // Each command is waited for, even if another has failed.
         join_all(group.iter().map(|node| restart(&command, node))).await.into_iter().collect::<anyhow::Result<()>>()?;
-        status = until_whole(client, &group, wait).await.with_context(|| format!("stopped after {shown}"))?;
+        restarted.extend_from_slice(&group);
+        status = until_whole(client, &restarted, group.len(), wait)
+            .await
+            .with_context(|| format!("stopped after {shown}"))?;
     }
     note(format_args!("Restarted {} of {} nodes, and the grid is healthy.", names.len(), status.nodes.len()));
     Ok(())
@@ -94,21 +100,47 @@ async fn restart(command: &[String], NodeStatus { name, host, .. }: &NodeStatus)
     Ok(())
 }
 
-/// Waits until the next nodes may be restarted. `restarted` has the last ones, as they were before their restart.
-async fn until_whole(client: &Client, restarted: &[NodeStatus], timeout: Duration) -> anyhow::Result<Status> {
-    let began = Instant::now();
+/// Waits until the next nodes may be restarted. `restarted` has all so far, as they were before their restart. The
+/// `last` of them may have yet to go down.
+async fn until_whole(
+    client: &Client,
+    restarted: &[NodeStatus],
+    last: usize,
+    timeout: Duration,
+) -> anyhow::Result<Status> {
+    let (began, mut harmed_since) = (Instant::now(), None);
     loop {
         let mut status = client.status().await?;
-        if obstacle(&status, restarted).is_none() {
+        if obstacle(&status, &restarted[restarted.len() - last..]).is_none() {
             // A status comes from memory, and so counts a drive that has died since it was last read.
             client.call_the_roll().await?;
             status = client.status().await?;
         }
-        let Some(why) = obstacle(&status, restarted) else { return Ok(status) };
+        // Repair makes the grid whole again without that node or disk, so the roll must look for itself.
+        let harm = harm(&status, restarted, last);
+        harmed_since = harm.as_ref().map(|_| harmed_since.unwrap_or_else(Instant::now));
+        if let Some(harm) = harm.as_ref().filter(|_| harmed_since.is_some_and(|at| at.elapsed() > HARM_LASTS)) {
+            bail!("{harm}; see `gridvault status`");
+        }
+        let Some(why) = harm.or_else(|| obstacle(&status, &restarted[restarted.len() - last..])) else {
+            return Ok(status);
+        };
         ensure!(began.elapsed() < timeout, Error::Unavailable(format!("{why}; see `gridvault status`")));
         console::waiting(&why, began.elapsed());
         sleep(Duration::from_millis(200)).await;
     }
+}
+
+/// What a restart has cost: a disk, or a node that had come back.
+fn harm(status: &Status, restarted: &[NodeStatus], last: usize) -> Option<String> {
+    let working = |node: &NodeStatus| node.disks.saturating_sub(node.failed_disks);
+    restarted.iter().rev().enumerate().find_map(|(age, before)| {
+        match status.nodes.iter().find(|now| now.name == before.name && now.up) {
+            None => (age >= last).then(|| format!("{} has gone down since its restart", before.name)),
+            Some(now) => (working(now) < working(before))
+                .then(|| format!("{} has fewer working disks than before its restart", before.name)),
+        }
+    })
 }
 
 fn obstacle(status: &Status, restarted: &[NodeStatus]) -> Option<String> {

@@ -36,6 +36,10 @@ const HAS_A_SPARE: &str = "it restores in full from its spare, but its deltas ha
                            and the status stays unavailable until it is removed, or a second grid has healed it";
 const NEEDS_OTHERS: &str = "its deltas have lost bases, and it restores only while other versions have their content; \
                             `get` it now, and give that data to `put --base-version`, which keeps a spare";
+const HAS_AN_UNREAD_SPARE: &str = "its deltas have lost bases, but it has a spare that is whole; it is sealed, so only a \
+                                   restore with its secret proves that the spare has its data";
+const ONLY_ITS_OWNER_KNOWS: &str = "it is sealed and has deltas, so it may still restore from other versions; have its \
+                                    owner try that with the secret before you remove it";
 const UNVOUCHED: &str = "it can be read, but the grid cannot tell whether enough disks hold it";
 
 type Broken<'a> = Vec<(&'a Root, String)>;
@@ -92,8 +96,8 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
         Err(Error::Broken(why)) => {
             let substitute = client.verify_with_substitutes(root, &Progress::default()).await;
             let substitute = substitute.with_context(|| format!("cannot tell whether {} restores", named(root)))?;
-            if substitute == Some(Substitute::Spare) && !root.is_incomplete() {
-                note(format_args!("{}: {HAS_A_SPARE}", named(root)));
+            if matches!(substitute, Some(Substitute::Spare | Substitute::UnreadSpare)) && !root.is_incomplete() {
+                note(format_args!("{}: {}", named(root), explain(why, substitute)));
                 return Ok(());
             }
             print(format_args!("{}: {}", named(root), explain(why, substitute)))?;
@@ -109,6 +113,8 @@ fn explain(why: String, substitute: Option<Substitute>) -> String {
     match substitute {
         Some(Substitute::Spare) => HAS_A_SPARE.into(),
         Some(Substitute::OtherVersions) => NEEDS_OTHERS.into(),
+        Some(Substitute::UnreadSpare) => HAS_AN_UNREAD_SPARE.into(),
+        Some(Substitute::Unknown) => format!("{why}; {ONLY_ITS_OWNER_KNOWS}"),
         None => why,
     }
 }

@@ -125,6 +125,19 @@ fn a_rolling_restart_waits_for_a_node_whose_command_has_returned_before_it_stopp
 }
 
 #[test]
+fn a_rolling_restart_stops_once_a_node_that_it_has_restarted_dies_or_lacks_a_disk() {
+    let kill = "kill -KILL $(gridvault local ls --dir grid --json | jq '.[] | select(.name == \"node-01\").pid')";
+    for (harm, said) in [(kill, "node-01 has gone down"), ("rm -r grid/data/node-02/disk-2/*", "node-02 has fewer")] {
+        let grid = Grid::up("--nodes 14 --disks-per-node 2 --rebuild-after 1s");
+        grid.settle();
+        let restart = format!("touch rolled-$1; [ $1 != node-02 ] || {harm}; gridvault local restart $1 --dir grid");
+        fs::write(grid.path("restart"), restart).unwrap();
+        let stopped = grid.shell("gridvault node roll node-01 node-02 node-03 -- sh restart {}").exits(1);
+        assert!(stopped.stderr.contains(said) && !grid.path("rolled-node-03").exists(), "{}", stopped.stderr);
+    }
+}
+
+#[test]
 fn a_rolling_restart_names_the_nodes_that_it_has_left_out() {
     let grid = Grid::up("--nodes 13 --rebuild-after 1s");
     let dead = &grid.names("node")[..1];

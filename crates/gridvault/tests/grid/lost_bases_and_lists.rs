@@ -45,6 +45,7 @@ fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_lo
     lose(&grid, |file| Vec::from_iter((file.len() > 300_000).then_some(200_000)));
     gridvault("get db >/dev/null").exits(1);
     assert!(!gridvault("verify db").exits(1).text().contains("restores"));
+    assert!(grid.run("verify db").exits(1).text().contains("have its owner try"));
 
     for version in [2, 3] {
         let said = gridvault(&format!("put db dump --base-version {version}")).exits(1).stderr;
@@ -59,6 +60,8 @@ fn a_version_that_has_lost_bases_restores_from_a_spare_of_its_own_data_for_as_lo
     assert_eq!(grid.versions("db"), [3]);
     assert!(gridvault("verify db").succeeds().stderr.contains("from its spare"));
     assert!(gridvault("verify").exits(1).text().contains("from its spare"));
+    assert!(grid.run("verify db").succeeds().stderr.contains("a spare that is whole"));
+    assert!(grid.run("verify").exits(1).text().contains("a spare that is whole"));
 
     // Another version is no spare, since retention may delete it.
     gridvault("put db dump --whole").succeeds();
