@@ -10,6 +10,7 @@
 [5500](../5500-an-archive-that-answers-on-evidence.md).
 
 With two sites, both frozen, a shutdown still took 130 s. So a site gets 3 seconds once `postmaster.pid` says `stopping`.
+It then took 51 s.
 
 **Test.** `a_busy_server_recovers_to_a_moment_and_to_the_end…`, which stops the server in an outage, in
 `crates/gridvault/tests/grid/database/archive.rs`.

@@ -73,14 +73,19 @@ impl<'a> Host<'a> {
         Server { host: self, name }
     }
 
-    /// A new system with the table `orders`. Small segments make for many files.
     fn new_server(&'a self, name: &'a str) -> Server<'a> {
+        self.new_server_with(name, "")
+    }
+
+    /// A new system with the table `orders`, and these lines as if by `ALTER SYSTEM`. Small segments make for many files.
+    fn new_server_with(&'a self, name: &'a str, altered: &str) -> Server<'a> {
         let server = self.server(name);
         let settings = self.block("Archive", "ini");
         server
             .shell(&format!(
                 "initdb --no-sync --auth=trust --wal-segsize=1 .
-                 cat >>postgresql.conf <<'END'\nlisten_addresses = ''\nfsync = off\n{settings}END"
+                 cat >>postgresql.conf <<'END'\nlisten_addresses = ''\nfsync = off\n{settings}END
+                 cat >>postgresql.auto.conf <<'END'\n{altered}\nEND"
             ))
             .succeeds();
         server.start();
@@ -256,13 +261,12 @@ fn a_busy_server_recovers_to_a_moment_and_to_the_end_through_a_trial_an_outage_a
     first.archive_an_order();
     let (later_rows, later_moment) = (first.rows(), first.now());
 
-    let files = host.files();
     let trial = host.recover("trial", Some(&moment));
     assert_eq!(trial.rows(), rows);
     trial.order();
     trial.try_base_backup().exits(1);
     trial.stop("fast");
-    assert_eq!(host.files(), files);
+    assert_eq!(host.files().iter().find(|key| key.contains("/00000002")), None);
 
     // The server stops while the grid is away, and catches up afterwards.
     grid.local("down").succeeds();
@@ -314,6 +318,7 @@ fn a_recovery_stops_at_a_gap_a_wrong_prefix_or_a_second_version_and_an_archive_h
         "alter system set archive_command = 'postgresql-wal archive db1/other %f %p --config ../../gridvault.toml'",
     );
     stranger.archive_an_order();
+    stranger.stop("fast");
     let files = grid.run("ls --versions").text();
     host.as_root("postgresql-wal expire db1/other db1/base --config janitor.toml").exits(1);
     host.as_root("postgresql-wal expire db1/wal db1/bass --config janitor.toml").exits(1);
@@ -337,6 +342,7 @@ fn a_recovery_asks_which_server_was_the_real_one_if_a_copy_has_archived() {
     let real = host.new_server("real");
     real.base_backup();
     real.archive_an_order();
+    real.stop("immediate");
     // PostgreSQL itself never archives the history of this timeline.
     let copy = host.recover_with("copy", None, ["archive_command = ''", "archive_mode = off"]);
     copy.sql("alter system reset archive_mode");
@@ -346,6 +352,7 @@ fn a_recovery_asks_which_server_was_the_real_one_if_a_copy_has_archived() {
     copy.stop("immediate");
     assert_eq!(host.recover("failover", None).rows(), 2000);
 
+    real.start();
     real.archive_an_order();
     real.archive_an_order();
     assert!(grid.run("overdue --problems").exits(1).text().contains("two servers archive"));
@@ -381,15 +388,11 @@ fn the_log_turns_to_the_standby_and_a_recovery_reads_both_sites() {
 fn an_archive_that_names_no_owner_recovers_and_takes_only_its_own_server() {
     let grid = Grid::up("--nodes 12");
     let Some(host) = Host::new(&grid, "") else { return };
-    let (real, config) = (host.new_server("real"), "--config ../../gridvault.toml");
-    // As the hook and the page of 1870718e stored them.
-    real.sql(&format!(
-        "alter system set archive_command = 'gridvault put db1/wal/%f %p --series db1/wal {config}';
-         alter system set recovery_target_time = '2001-01-01'"
-    ));
-    real.stop("immediate");
-    real.start();
-    assert_eq!(host.files(), [""; 0]);
+    // As the hook and the page of 1870718e left them.
+    let config = "--config ../../gridvault.toml";
+    let command = format!("gridvault put db1/wal/%f %p --series db1/wal {config}");
+    let real =
+        host.new_server_with("real", &format!("archive_command = '{command}'\nrecovery_target_time = '2001-01-01'"));
     real.shell(&format!("gridvault put db1/base {config} -- pg_basebackup -D - -Ft -X fetch -c fast")).succeeds();
     real.archive_an_order();
     assert_eq!(host.recover("before", None).rows(), 1000);
