@@ -17,6 +17,10 @@ check and the leader.
 The endpoint keeps two pulses. After a gap in its own running, requests count as sent when that began, for 2 s. After a gap in its contact with
 the grid, they count as sent at their signed dates, for as long again as the gap. So only then does a slow client clock cost a retry.
 
+A test of the first fix cut off the client instead, whose kernel resent a DELETE seconds after the retry: 20 of 20 objects were lost. Its hang-up comes a round
+trip later, which is too late over a long link. So a signed date now counts on any connection, less that connection's usual lag, and back to its last answer at most.
+A wrong client clock thus costs one retry at worst.
+
 A wrong first guess was to compare a version's date with the earlier of the grid's two times. After an unconfirmed outage, that would have refused
 every large overwrite of yesterday's object. A date counts only if it lies within the request's own age, by either time.
 
@@ -24,7 +28,7 @@ Whether a ticket lapses is its top bit, so no message has changed. An old leader
 room. So endpoints set the bit only at level 13.
 
 **What remains.**
-- A wait inside a proxy, or a cut between only the proxy and the endpoint, is not seen.
+- A wait before or inside a proxy is not seen, if the request then gets a new or busy connection. Nor is a presigned request's wait on its way.
 - A client that gives up within 2 s, or within 5 s where there is no swap, is not covered. A leader's clock that is up to 10 s slow adds to that.
 - A late request that stalls a second time is protected only by its swap.
 

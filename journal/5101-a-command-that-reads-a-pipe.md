@@ -12,7 +12,8 @@ and the whole dump was deleted. But stdin is a pipe under cron, ssh and `while r
 
 A pipe that has ended before the command starts is cron's, a loop's last turn, or a dump that could not connect. The command then gets an empty file
 in its place, whose time of access tells whether it tried to read. The pipe with which the session began is exempt, since `ssh host dump` under cron reads its
-stdin unasked.
+stdin unasked. A test of this fix found that `dump | su -c` begins a session too, so one that a shell, `su` or the like has begun is not exempt. Nor is
+one of another user, whose descriptors cannot be seen: cron's `sudo -u backup gridvault put KEY -- ssh ...` needs `</dev/null`.
 
 **What remains.** `dump | ssh host gridvault put KEY -- gzip` looks like an idle ssh if the dump dies before its first byte and before gzip starts. On
 Windows, any pipe that has ended by then passes. An idle pipe whose writer leaves during the command makes the version unproved, with a warning.

@@ -45,6 +45,36 @@ pub struct Vigil {
     clocks: watch::Sender<Option<(GridTime, Instant)>>,
 }
 
+/// One connection's past. A request on it was sent after the last was answered, however old its date is.
+pub struct Link {
+    idle_since: Instant,
+    /// The least by which a request's date has lagged behind this machine's clock, which is how wrong its client's is.
+    skew_ms: Option<i64>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self { idle_since: Instant::now(), skew_ms: None }
+    }
+}
+
+impl Link {
+    /// When a request that has just been read was sent, by its date. The kernel of a client that was cut off goes on resending
+    /// long after that has closed its socket.
+    pub fn sent(&mut self, dates: Option<&Dates>) -> Instant {
+        let now = Instant::now();
+        let Some(lag_ms) = dates.and_then(|it| it.signed_ms).map(|it| now_ms() as i64 - it as i64) else { return now };
+        // Dates have only whole seconds.
+        let late_ms = lag_ms - self.skew_ms.map_or(0, |skew_ms| skew_ms + 1000);
+        self.skew_ms = Some(self.skew_ms.map_or(lag_ms, |skew_ms| skew_ms.min(lag_ms)));
+        now - Duration::from_millis(late_ms.try_into().unwrap_or(0)).min(now - self.idle_since)
+    }
+
+    pub fn note_answer(&mut self) {
+        self.idle_since = Instant::now();
+    }
+}
+
 struct Pulse {
     last_beat: Instant,
     last_gap: Option<Range<Instant>>,
@@ -116,7 +146,7 @@ impl Vigil {
         }
     }
 
-    /// The earliest moment at which a request that has just been read may have been sent. Its own date counts only after a
+    /// The earliest moment at which a request that has just been read may have been sent. Here its own date counts only after a
     /// cut, since a client's clock may be a quarter of an hour off.
     pub fn sent(&self, dates: Option<&Dates>) -> Instant {
         let now = Instant::now();
@@ -187,6 +217,22 @@ mod tests {
         assert!(age(0) < 20 && (40..=50).contains(&age(40)) && age(600) == 50);
         beat_for(20, &both).await;
         assert_eq!(age(600), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_lags_more_than_its_connection_has_is_late_but_no_older_than_the_last_answer() {
+        for skew_ms in [-600_000, 0, 600_000] {
+            let mut link = Link::default();
+            let age = |link: &mut Link, late_ms: i64| {
+                let signed_ms = now_ms().checked_add_signed(-skew_ms - late_ms);
+                link.sent(Some(&Dates { valid: 0..=u64::MAX, signed_ms })).elapsed().as_secs()
+            };
+            assert_eq!(age(&mut link, 0), 0);
+            advance(Duration::from_secs(50)).await;
+            assert!(age(&mut link, 0) < 15 && (15..25).contains(&age(&mut link, 20_000)));
+            link.note_answer();
+            assert_eq!(age(&mut link, 20_000), 0);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -77,12 +77,25 @@ pub fn has_ended(pipe: &File) -> bool {
 fn stand_in_for(pipe: &File) -> io::Result<Option<File>> {
     // The id is 0 if the session began outside this process's namespace, which rustix cannot express.
     let session = nix::unistd::getsid(None)?;
-    if is_the_same(&pipe.metadata()?, &format!("/proc/{session}/fd/0")) {
+    if is_the_same(&pipe.metadata()?, &format!("/proc/{session}/fd/0")) && !is_begun_within_another(session) {
         return Ok(None);
     }
     let file = File::from(rustix::fs::memfd_create("stdin", rustix::fs::MemfdFlags::CLOEXEC)?);
     file.set_times(std::fs::FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH))?;
     Ok(Some(file))
+}
+
+/// As by `dump | su -c` or `dump | setsid`, which pass their own stdin on. Another user's descriptors cannot be seen, but the
+/// names of its programs can.
+#[cfg(target_os = "linux")]
+fn is_begun_within_another(session: nix::unistd::Pid) -> bool {
+    const PASS_IT_ON: [&str; 10] = ["su", "runuser", "sudo", "setsid", "sh", "ash", "bash", "dash", "ksh", "zsh"];
+    let status = std::fs::read_to_string(format!("/proc/{session}/status")).unwrap_or_default();
+    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap_or_default().trim();
+    let program = std::fs::read_to_string(format!("/proc/{parent}/comm"));
+    let has_the_same_stdin = |own| is_the_same(&own, &format!("/proc/{parent}/fd/0"));
+    program.map_or(true, |it| PASS_IT_ON.contains(&it.trim()))
+        || std::fs::metadata("/dev/stdin").is_ok_and(has_the_same_stdin)
 }
 
 #[cfg(target_os = "linux")]

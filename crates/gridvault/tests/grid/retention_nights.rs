@@ -67,7 +67,7 @@ fn thirty_nights_of_honest_backups_leave_just_what_the_policy_keeps() {
         "gridvault put stdin <file",
         "gridvault put command -- cat file",
         "cat file | gridvault put trusted --trust-pipe",
-        "true | setsid --wait sh -c 'cat; gridvault put cron -- cat - file; true'",
+        &format!("{} 'cat; gridvault put cron -- cat - file; true'", crate::traps::CRON),
         r"printf 'first\nlast\n' | while read name; do gridvault put $name -- cat file; done",
         "gridvault put dated/2027-01-NIGHT file",
         "gridvault put numbered/NIGHT --series numbered file",

@@ -96,6 +96,9 @@ fn a_misspelt_setting_of_a_client_is_refused() {
     assert!(said.exits(1).stderr.contains("discovr"));
 }
 
+/// Runs its argument as cron does: in a new session, with an empty pipe for its stdin.
+pub const CRON: &str = r#"/usr/bin/python3 -c 'import subprocess, sys; subprocess.run(sys.argv[1], shell=True, input=b"", start_new_session=True, check=True)'"#;
+
 #[test]
 fn r25_a_command_is_unproved_if_it_has_read_a_pipe_to_its_end_and_only_then() {
     let grid = Grid::up("--nodes 12");
@@ -108,8 +111,8 @@ fn r25_a_command_is_unproved_if_it_has_read_a_pipe_to_its_end_and_only_then() {
             "{ until test -e KEY; do sleep 0.1; done; exit 1; } | gridvault put KEY -- sh -c 'touch KEY; gzip'".into(),
         ),
         (true, "bash -c 'gridvault put KEY -- cat <(seq 9)'".into()),
-        (true, format!("true | {session} 'false | gridvault put KEY -- gzip'")),
-        (true, format!("seq 9 | {session} 'gridvault put KEY -- gzip'")),
+        (true, format!("{CRON} 'false | gridvault put KEY -- gzip'")),
+        (true, format!("false | {session} 'cat; gridvault put KEY -- gzip; true'")),
         (false, "seq 9 | gridvault put KEY --trust-pipe -- gzip".into()),
         (false, "gridvault put KEY -- gzip </etc/passwd".into()),
         (false, "bash -c 'gridvault put KEY -- dd if=/etc/passwd of=/dev/stdout' | cat".into()),
@@ -117,7 +120,7 @@ fn r25_a_command_is_unproved_if_it_has_read_a_pipe_to_its_end_and_only_then() {
         // As under ssh, under a program that closes its child's stdin, and under cron with a command such as ssh.
         (false, "until test -e KEY; do sleep 0.1; done | { gridvault put KEY -- seq 9; touch KEY; }".into()),
         (false, "true | { cat; gridvault put KEY -- seq 9; }".into()),
-        (false, format!("true | {session} 'cat; gridvault put KEY -- gzip; true'")),
+        (false, format!("{CRON} 'cat; gridvault put KEY -- gzip; true'")),
     ];
     for (number, (is_unproved, line)) in lines.into_iter().enumerate() {
         let key = format!("k{number}x");

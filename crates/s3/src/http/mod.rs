@@ -23,6 +23,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use s3s::{Body, s3_error, service::S3Service};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -39,7 +40,10 @@ pub use self::{
     screen::{Head, check_head, signed_hash},
     verified::{Relay, Verified, as_sent},
 };
-use crate::{memory::RequestMemory, vigil::Vigil};
+use crate::{
+    memory::RequestMemory,
+    vigil::{Link, Vigil},
+};
 
 /// How long a request's head may take to arrive, and so also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,7 +57,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// reads, and that count against no token.
 const UNSENT_BYTES: usize = 128 << 10;
 
-/// See [`Vigil::sent`].
+/// See [`Vigil::sent`] and [`Link::sent`].
 #[derive(Clone)]
 pub struct Sent(pub Instant);
 
@@ -99,10 +103,12 @@ async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, vigil: &Vigi
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES).max_headers(256);
     // Otherwise hyper may copy a reply into a buffer of its own, and let go of the memory that is reserved for it.
     http.writev(true);
+    let link = Mutex::new(Link::default());
     let answer = service_fn(|request| async {
         let id = RequestId::new();
         let span = tracing::info_span!("request", id = id.as_str());
-        let mut response = answer(request, &service, vigil, permit.clone(), &id).instrument(span).await;
+        let mut response = answer(request, &service, vigil, &link, permit.clone(), &id).instrument(span).await;
+        link.lock().note_answer();
         id.stamp(&mut response);
         Ok::<_, Infallible>(response)
     });
@@ -115,13 +121,14 @@ async fn answer(
     request: Request<Incoming>,
     service: &S3Service,
     vigil: &Vigil,
+    link: &Mutex<Link>,
     permit: Arc<Permit>,
     id: &RequestId,
 ) -> Response<Body> {
     let (mut head, body) = request.into_parts();
     let mut prepared = screen::prepare(&mut head);
     let dates = prepared.as_ref().ok().and_then(|parsed| parsed.dates(&head.headers));
-    head.extensions.insert(Sent(vigil.sent(dates.as_ref())));
+    head.extensions.insert(Sent(vigil.sent(dates.as_ref()).min(link.lock().sent(dates.as_ref()))));
     if let Some(dates) = &dates {
         prepared = vigil.check(dates).await.and(prepared);
     }

@@ -156,6 +156,28 @@ fn r2_a_request_that_has_waited_in_a_frozen_endpoints_socket_deletes_nothing_new
 }
 
 #[test]
+fn r2_a_request_that_has_waited_in_its_clients_socket_deletes_nothing_newer() {
+    let grid = Grid::up("");
+    let shell = Shell::new(&grid).with("B", "site");
+    let status = shell.run(&format!(
+        r#"aws s3 mb s3://$B >/dev/null; {PUT} >/dev/null; /usr/bin/python3 -c 'import boto3, http.client, os, time
+url = os.environ["AWS_ENDPOINT_URL"]
+s3, held = (boto3.client("s3", endpoint_url=url) for _ in range(2))
+def send_late(request, **_):
+    link = http.client.HTTPConnection(url.removeprefix("http://"))
+    link.connect()
+    time.sleep(4)
+    s3.put_object(Bucket="site", Key="a", Body=b"newer")
+    link.request("DELETE", "/site/a", headers=dict(request.headers))
+    print(link.getresponse().status, end="", flush=True)
+    os._exit(0)
+held.meta.events.register("before-send", send_late)
+held.delete_object(Bucket="site", Key="a")'"#
+    ));
+    assert_eq!((&*status, &*shell.run("gridvault get site/a")), ("503", "newer"));
+}
+
+#[test]
 fn an_endpoint_whose_clock_is_a_day_behind_serves_no_expired_url_and_blames_no_client() {
     let grid = Grid::up("");
     Shell::new(&grid).with("B", "site").run(&format!("aws s3 mb s3://$B; {PUT}"));
