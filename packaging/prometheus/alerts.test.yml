@@ -239,7 +239,36 @@ tests:
         exp_alerts:
           - exp_labels: { job: g, severity: warning }
             exp_annotations:
-              summary: The grid is 85% full.
+              summary: The grid, or its fullest disk, is 85% full.
+
+  - name: one disk fills before the others
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_stored_bytes{job="g"}', values: 60x40 }
+      - { series: 'gridvault_grid_capacity_bytes{job="g"}', values: 100x40 }
+      - { series: 'gridvault_disk_used_bytes{job="g",instance="n1",disk="1"}', values: 45x40 }
+      - { series: 'gridvault_disk_limit_bytes{job="g",instance="n1",disk="1"}', values: 90x19 50x20 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: GridvaultNearlyFull, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: GridvaultNearlyFull
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: The grid, or its fullest disk, is 90% full.
+
+  - name: a host has four fragments of some blocks
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_overcrowded_supernodes{job="g",place="host"}', values: 0x9 2x40 }
+    alert_rule_test:
+      - { eval_time: 35m, alertname: GridvaultOvercrowded, exp_alerts: [] }
+      - eval_time: 45m
+        alertname: GridvaultOvercrowded
+        exp_alerts:
+          - exp_labels: { job: g, place: host, severity: warning }
+            exp_annotations:
+              summary: Some blocks have over three fragments in one host, whose loss would put them out of reach.
 
   - name: a few failed writes are what retries are for
     interval: 1m

@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: The grid can survive the loss of only {{ $value }} more nodes.
 
+      - alert: GridvaultOvercrowded
+        expr: max by (job, place) (gridvault_grid_overcrowded_supernodes) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Some blocks have over three fragments in one {{ $labels.place }}, whose loss would put them out of reach.
+
       - alert: GridvaultDegraded
         expr: >-
           max by (job) (gridvault_grid_health{state="degraded"}) == 1
@@ -161,11 +168,14 @@ groups:
           summary: Backups cannot be stored. The grid is full, or too few nodes are up.
 
       - alert: GridvaultNearlyFull
-        expr: max by (job) (gridvault_grid_stored_bytes / gridvault_grid_capacity_bytes) >= 0.8
+        # By the fullest disk. The grid's own figure is for where the nodes are not scraped.
+        expr: >-
+          max by (job) (gridvault_disk_used_bytes / (gridvault_disk_limit_bytes > 0)
+          or gridvault_grid_stored_bytes / gridvault_grid_capacity_bytes) >= 0.8
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The grid is {{ $value | humanizePercentage }} full.
+          summary: The grid, or its fullest disk, is {{ $value | humanizePercentage }} full.
 
       - alert: GridvaultWritesFailing
         expr: >-

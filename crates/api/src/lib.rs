@@ -27,6 +27,7 @@ mod request;
 mod root;
 mod series;
 mod sites;
+mod spread;
 mod status;
 mod stems;
 mod token;
@@ -61,6 +62,7 @@ pub use root::{
 };
 pub use series::Series;
 pub use sites::{Following, InStep, JobRecord, SiteCommand, Sites, SyncMark, Ties, Twin, TwinKey};
+pub use spread::{Place, can_hold};
 pub use status::{
     ClockStatus, CollectionStatus, FailedFolder, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status,
     SupernodeStatus, Ungoverned, Usage,

@@ -211,7 +211,7 @@ impl std::fmt::Display for Obstacle {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match self {
             Self::Fragments => "some data has too few fragments within reach",
-            Self::Nodes => "fewer than 12 nodes are up and can take data; start or add some",
+            Self::Nodes => "too few nodes are up and can take data; start or add some",
             Self::Network => "nodes that are up do not reach each other",
             Self::Room => "the disks lack free space; add nodes, or remove old backups and run `gridvault gc`",
             Self::Coordinator => "no coordinator is active",

@@ -14,7 +14,7 @@ use gridvault_protocol::{
     SLOTS,
     checkpoint::Children,
     manifest::Location,
-    map::{DiskId, Map, Slot, Supernode},
+    map::{DiskId, Map, Supernode},
     placement,
     prefix::Prefix,
     state::State,
@@ -37,7 +37,7 @@ pub struct FragmentCount {
     pub uncounted_supernodes: usize,
     pub roots: usize,
     pub blocks: u64,
-    /// How many blocks have no good fragment on their slots' owners or sidelined holders, how many have one, and so
+    /// How many blocks have no good fragment on their slots' owners or homes, how many have one, and so
     /// on up to 12. This and the next leave out the garbage that is known to be damaged, or that a write in flight
     /// has left.
     pub blocks_by_fragments: [u64; SLOTS + 1],
@@ -80,7 +80,7 @@ impl FragmentCount {
         count.uncounted_supernodes = count.supernodes - logs.len();
         let reachable = count.walk(&map, &logs, &children);
         for (prefix, logged) in &logs {
-            count.count(&map, &map.supernodes[prefix], logged, &reachable, &disks);
+            count.count(&map.supernodes[prefix], logged, &reachable, &disks);
         }
         let mut usage = Tally::default();
         logs.values().for_each(|logged| usage.count(&logged.state));
@@ -143,14 +143,7 @@ impl FragmentCount {
     }
 
     /// Counts the fragments of one supernode's blocks.
-    fn count(
-        &mut self,
-        map: &Map,
-        supernode: &Supernode,
-        logged: &Logged,
-        reachable: &BTreeSet<Address>,
-        disks: &[Disk],
-    ) {
+    fn count(&mut self, supernode: &Supernode, logged: &Logged, reachable: &BTreeSet<Address>, disks: &[Disk]) {
         let (prefix, owners, Logged { state, before }) = (supernode.prefix, owners(supernode, disks), logged);
         self.roots += state.roots.live().count();
         self.blocks += state.index.len() as u64;
@@ -166,8 +159,8 @@ impl FragmentCount {
             let mut fragments = vec![0; locations.len()];
             for (slot, disk) in (0..).zip(owners).filter_map(|(slot, disk)| Some((slot, disk?))) {
                 let mut found = disk.has_fragments(prefix, slot, locations);
-                let parked = parked_on(map, &supernode.slots[usize::from(slot)]);
-                for (_, disk) in disks.iter().filter(|(id, _)| parked.is_some() && *id == parked) {
+                let home = supernode.slots[usize::from(slot)].absent_owner.map(|home| home.disk);
+                for (_, disk) in disks.iter().filter(|(id, _)| home.is_some() && *id == home) {
                     found.iter_mut().zip(disk.has_fragments(prefix, slot, locations)).for_each(|(it, has)| *it |= has);
                 }
                 fragments.iter_mut().zip(found).for_each(|(count, good)| *count += usize::from(good));
@@ -201,11 +194,6 @@ impl FragmentCount {
         self.reachable_blocks = seen.len() as u64 - self.dangling_pointers;
         seen
     }
-}
-
-/// The sidelined disk that keeps the slot's older fragments.
-fn parked_on(map: &Map, slot: &Slot) -> Option<DiskId> {
-    slot.absent_owner.filter(|holder| map.sidelined.contains_key(holder)).map(|holder| holder.disk)
 }
 
 /// The map that a rebuild of the registry would make of those on the disks (R8).
@@ -245,8 +233,8 @@ fn leftovers(map: &Map, logs: &BTreeMap<Prefix, Logged>, id: Option<DiskId>, dis
                 .is_some_and(|slot| Some(slot.owner.disk) == id)
         };
         let keeps = |state: &State, slot: usize| {
-            let parked = map.supernodes.get(&state.prefix).and_then(|it| parked_on(map, it.slots.get(slot)?));
-            owns(state, slot) || (parked.is_some() && parked == id)
+            let home = map.supernodes.get(&state.prefix).and_then(|it| Some(it.slots.get(slot)?.home().disk));
+            owns(state, slot) || (home.is_some() && home == id)
         };
         let spare = disk.containers(chain).into_iter().filter(|(container, slot)| {
             !descendants()

@@ -9,7 +9,7 @@ use crate::{
     manifest::ContainerId,
     map::{Holder, Supernode},
     state::State,
-    survey::{Held, Inventory},
+    survey::{Finding, Held, Inventory},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +38,7 @@ pub struct Releaser<'a> {
     /// This leader has a survey without losses, and has just heard that enough of the disks in it still work. Not
     /// knowing of a loss is not enough for any disk but an owner to delete a file.
     pub has_ruled_out_losses: bool,
-    /// The files that are [`redundant`], and whose slot's owner has just been heard to work.
+    /// The files that are [`redundant`] or [`passed_on`], and whose slot's owner has just been heard to work.
     pub redundant: &'a BTreeSet<HeldFile>,
 }
 
@@ -118,7 +118,6 @@ pub fn redundant(
     for (_, _, entry) in state.index.damaged() {
         ends.entry(entry.location.container).and_modify(|end| *end = entry.location.end().max(*end));
     }
-    let is_whole = |it: &Held| it.checked.is_some() && !it.has_holes && !it.has_gap && !it.has_side_files;
     let ends_in_reach = |id: ContainerId, file: &Held| {
         let undamaged = surveyed.finding(id).filter(|finding| finding.sound_blocks == finding.container.blocks);
         undamaged.and_then(|it| it.shortage.as_ref()).is_some_and(|it| it.reach.union(file.limit()) == it.reach)
@@ -143,6 +142,37 @@ pub fn redundant(
         }
     }
     files
+}
+
+/// The files that previous owners which are nearly full have passed on, in a supernode that has lost nothing. Otherwise a move
+/// would free no space until it is over, and moves that had filled the disks between them would wait for each other.
+pub fn passed_on(Surveyed { state, supernode, holdings, findings }: Surveyed) -> BTreeSet<HeldFile> {
+    let mut files = BTreeSet::new();
+    if state.index.damaged().next().is_some() || findings.iter().any(Finding::is_out_of_reach) {
+        return files;
+    }
+    // R12: the owner's node may also have the only fragment of another slot.
+    let is_on_twelve_nodes =
+        |it: &&Finding| BTreeSet::from_iter(it.spread.iter().flatten().map(|(holder, _)| holder.node)).len() == SLOTS;
+    let open = state.index.open_container().map(|(id, _)| id);
+    for ((index, slot), holdings) in (0..).zip(&supernode.slots).zip(holdings) {
+        let owner = holdings.answering().filter(|it| !it.is_distrusted && !holdings.distrusted);
+        let Some(owner) = owner.filter(|_| slot.absent_owner.is_none()) else { continue };
+        let has_all = |it: &&Finding| {
+            owner.containers.get(&it.id).is_some_and(|file| is_whole(file) && file.length >= it.container.length)
+        };
+        for (holder, disk) in
+            holdings.previous_owners.iter().filter(|(it, disk)| disk.is_nearly_full() && !slot.is_stray(*it))
+        {
+            let kept = findings.iter().filter(|it| Some(it.id) != open && disk.containers.contains_key(&it.id));
+            files.extend(kept.filter(has_all).filter(is_on_twelve_nodes).map(|it| (*holder, it.id, index)));
+        }
+    }
+    files
+}
+
+fn is_whole(file: &Held) -> bool {
+    file.checked.is_some() && !file.has_holes && !file.has_gap && !file.has_side_files && !file.has_rot
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use gridvault_api::{AdminCommand, Deletion, Root};
+use gridvault_api::{AdminCommand, Deletion, Health, Obstacle, Place, Root, Status};
 use gridvault_protocol::{
     MAJORITY, SLOTS,
     map::{DiskId, Map, Slot, Term},
@@ -152,4 +152,22 @@ async fn forget(user: &User, nodes: &[String]) -> Check<bool> {
         }
     }
     Ok(is_refused)
+}
+
+/// A rack that has lost nodes leaves the others overcrowded, and the grid says so until those are back or
+/// given up (R12). Once their data has been rebuilt, this operator starts them, or gives them up if they are destroyed.
+pub async fn forget_if_overcrowded(user: &User, status: Option<Status>) {
+    let is_asked_to = |status: &Status| {
+        (status.health, status.obstacle) == (Health::Healthy, Some(Obstacle::Nodes))
+            && Place::ALL.iter().any(|place| status.overcrowded_supernodes(*place) > 0)
+    };
+    let (nodes, living) = (status.filter(is_asked_to).map(|status| status.nodes), user.grid.nodes());
+    for node in nodes.into_iter().flatten().filter(|node| !node.up) {
+        if living.contains(&node.name) {
+            user.grid.revive(&node.name);
+            continue;
+        }
+        user.grid.world.mark("a dead node that is given up because the others are overcrowded");
+        drop(user.client.execute(AdminCommand::Forget { node: node.name, accept_data_loss: false }).await);
+    }
 }

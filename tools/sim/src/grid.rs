@@ -45,6 +45,8 @@ pub struct Shape {
     pub disk_bytes: u64,
     /// What each node is told that it may use of a disk.
     pub capacity_bytes: Option<u64>,
+    /// The nodes are dealt out to so many hosts. Without it, each has its own.
+    pub hosts: Option<usize>,
     pub racks: usize,
     pub coordinators: usize,
     pub settings: Settings,
@@ -83,6 +85,7 @@ impl Default for Shape {
             most_disks: 1,
             disk_bytes: 1 << 30,
             capacity_bytes: None,
+            hosts: None,
             racks: 1,
             coordinators: 1,
             settings,
@@ -428,12 +431,18 @@ impl Grid {
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, disks: Vec<Arc<SimDisk>>) {
         let name = &process.name;
+        let host = self
+            .shape
+            .hosts
+            .zip(name.trim_start_matches("node").parse().ok())
+            .map(|(hosts, number): (_, usize)| number % hosts);
+        let host = host.map_or_else(|| name.clone(), |number| format!("host{number}"));
         let info = NodeInfo {
             name: name.clone(),
             peer_endpoint: name.clone(),
             gateway_endpoint: name.clone(),
-            host: name.clone(),
-            rack: format!("rack{}", name.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
+            rack: format!("rack{}", host.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
+            host,
         };
         let config = NodeConfig {
             info,

@@ -38,6 +38,7 @@ mod rig;
 mod rights;
 mod run;
 mod scenario;
+mod servers;
 mod sites;
 mod slow_link;
 mod spares;

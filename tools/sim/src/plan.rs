@@ -86,6 +86,8 @@ pub enum Theme {
     Stragglers,
     /// In no ordinary plan. If asked for, a seed's ordinary run has two releases, and may finish the upgrade at any moment.
     Upgrades,
+    /// In no ordinary plan. If asked for, nodes of a few servers pause and restart in turn, and whole servers are lost.
+    Servers,
 }
 
 impl Theme {
@@ -155,7 +157,7 @@ impl Plan {
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage | Theme::OldData | Theme::Crowd | Theme::Leaderless | Theme::Attrition => {}
-                Theme::FullDisks | Theme::Handovers | Theme::BadPages | Theme::Upgrades => {}
+                Theme::FullDisks | Theme::Handovers | Theme::BadPages | Theme::Upgrades | Theme::Servers => {}
                 Theme::Greed | Theme::ReadErrors | Theme::HungRounds => {}
                 Theme::Shortages | Theme::Thief | Theme::Parity | Theme::Stragglers => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),

@@ -200,7 +200,10 @@ impl User {
                     self.log_diagnostics(status.ok()).await;
                     return Err(format!("the grid is not {what} after {HEALING_TIME:?}"));
                 }
-                _ => sleep(Duration::from_secs(1)).await,
+                status => {
+                    crate::destruction::forget_if_overcrowded(self, status.ok()).await;
+                    sleep(Duration::from_secs(1)).await;
+                }
             }
         }
     }

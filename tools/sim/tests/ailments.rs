@@ -8,8 +8,6 @@ use gridvault_protocol::limits::Limits;
 use gridvault_sim::{DiskFault, Hardware, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{CheckpointStep, Checkpointing, Fill};
 
-use crate::sidelines::wait_out_the_hour;
-
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// At this budget, a pass takes about five minutes.
@@ -264,8 +262,9 @@ fn no_disk_is_replaced_for_the_queues_of_many_restores() {
 }
 
 #[test]
-fn a_node_that_passes_only_small_messages_gets_its_slot_back_only_after_an_hour() {
+fn a_node_that_passes_only_small_messages_gets_its_slot_back_only_once_it_is_well() {
     let grid = SimGrid::new(7, Shape::default());
+    grid.back_up("sunday", &grid.data(60_000));
     let narrowed = &grid.peers()[5..6];
     grid.narrow(narrowed);
     while grid.peers().contains(&narrowed[0]) {
@@ -278,8 +277,6 @@ fn a_node_that_passes_only_small_messages_gets_its_slot_back_only_after_an_hour(
     }
     assert_eq!(grid.supernode().term, term, "it has stalled writes again");
     grid.calm();
-    wait_out_the_hour(&grid, 6);
-    assert_eq!(grid.supernode().term, term);
     grid.wait_for_map(|_| grid.peers().contains(&narrowed[0]));
 }
 

@@ -15,7 +15,7 @@ const A_WHILE: Duration = Duration::from_secs(60);
 
 type Backups = Vec<(String, Bytes)>;
 
-fn small_disks(nodes: usize) -> Shape {
+pub fn small_disks(nodes: usize) -> Shape {
     let mut shape = Shape { nodes, disk_bytes: DISK_BYTES, leaf_bytes: 16 << 10, ..Shape::default() };
     let settings = &mut shape.settings;
     (settings.slots_per_node, settings.placement) = (6, Placement::Exact);
@@ -24,12 +24,12 @@ fn small_disks(nodes: usize) -> Shape {
     shape
 }
 
-fn fullest_percent(status: &Status) -> u64 {
+pub fn fullest_percent(status: &Status) -> u64 {
     status.nodes.iter().map(|node| 100 * node.used_bytes / node.capacity_bytes).max().unwrap()
 }
 
 /// Backs up until `is_enough`, or until a backup is refused.
-fn fill(grid: &SimGrid, is_enough: impl Fn(&Status) -> bool) -> Backups {
+pub fn fill(grid: &SimGrid, is_enough: impl Fn(&Status) -> bool) -> Backups {
     let mut backups = Vec::new();
     while !is_enough(&grid.status()) {
         let (name, content) = (format!("night {}", backups.len()), grid.data(200_000));
@@ -100,7 +100,7 @@ fn r13_other_repairs_leave_room_for_containers_with_no_fragment_to_spare() {
         grid.destroy(&grid.nodes()[..3]);
         grid.wait(A_WHILE);
         assert_eq!(grid.status().obstacle, Some(Obstacle::Room));
-        assert_eq!(grid.inspect().blocks_by_fragments[..10], [0; 10], "seed {seed}");
+        grid.assert_fragments_on(10);
         grid.destroy(&grid.nodes()[..1]);
         backups.into_iter().for_each(|(name, content)| assert_eq!(grid.restore(&name), Ok(content)));
     }

@@ -28,6 +28,7 @@ mod releases;
 mod rescues;
 mod restores;
 mod rewrites;
+mod room;
 mod scatter;
 mod settings;
 mod shortages;

@@ -122,6 +122,13 @@ fn r5_rescues_that_race_agree_on_where_a_term_starts() {
 }
 
 #[test]
+fn r12_a_few_servers_keep_their_margin_through_pauses_and_restarts_in_turn() {
+    run_seeds(0..24, Some(Theme::Servers), 4, |outcome| {
+        assert_eq!(outcome.result, Ok(()), "replay with `gridvault-sim --theme servers --seed {}`", outcome.seed);
+    });
+}
+
+#[test]
 fn r20_all_comes_back_that_bad_pages_had_only_hidden() {
     run_seeds(0..12, Some(Theme::BadPages), 4, |outcome| {
         assert_eq!(outcome.result, Ok(()), "replay with `gridvault-sim --theme bad-pages --seed {}`", outcome.seed);

@@ -354,14 +354,13 @@ fn nodes_that_cannot_call_get_no_slots_back_that_they_could_not_catch_up_with() 
         assert!(slowest < STUCK, "seed {seed}: a backup has taken {slowest:?}");
         assert_eq!(terms(&grid), before, "seed {seed}");
         grid.calm();
-        crate::sidelines::wait_out_the_hour(&grid, 5);
         grid.wait_for_map(|_| nodes[..3].iter().all(owns_a_slot));
     }
 }
 
 /// Nothing else is wrong with it: it answers heartbeats and pings, and misses nobody.
 #[test]
-fn a_node_that_was_stuck_gets_no_slot_back_to_be_stuck_with_again() {
+fn a_node_that_stays_stuck_is_tried_a_few_times_and_then_gets_no_slot_back_to_be_stuck_with_again() {
     let grid = grid_of_four_supernodes(0);
     let map = grid.map();
     let holder = map.slots().next().unwrap().owner;
@@ -369,6 +368,7 @@ fn a_node_that_was_stuck_gets_no_slot_back_to_be_stuck_with_again() {
     grid.hold(Leg::Request, move |to, _: Append| to == peer);
     (0..8).for_each(|_| _ = grid.finish(grid.begin_timed_back_up("monday")));
     grid.wait(STUCK);
+    (0..12).for_each(|_| grid.wait(10 * STUCK));
     let before = terms(&grid);
     grid.wait(50 * STUCK);
     assert!(grid.map().slots().all(|slot| slot.owner != holder) && terms(&grid) == before);

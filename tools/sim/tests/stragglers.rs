@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use gridvault_sim::{DiskFault, Shape, SimGrid};
 
-use crate::sidelines::wait_out_the_hour;
-
 fn back_up_for_a_while(grid: &SimGrid) {
     for number in 0..12 {
         grid.back_up(&format!("backup{number}"), &grid.data(2000));
@@ -13,7 +11,7 @@ fn back_up_for_a_while(grid: &SimGrid) {
 }
 
 #[test]
-fn a_straggler_gets_a_stand_in_and_its_slot_back_after_an_hour() {
+fn a_straggler_gets_a_stand_in_and_its_slot_back_once_it_is_well() {
     let grid = SimGrid::new(1, Shape::default());
     let straggler = &grid.peers()[5..6];
     grid.inject_disk_fault(straggler, DiskFault::Sluggish(300));
@@ -22,8 +20,6 @@ fn a_straggler_gets_a_stand_in_and_its_slot_back_after_an_hour() {
     assert!(!grid.peers().contains(&straggler[0]));
 
     grid.calm();
-    wait_out_the_hour(&grid, 2);
-    assert!(!grid.peers().contains(&straggler[0]));
     grid.wait_for_map(|_| grid.peers().contains(&straggler[0]));
     grid.settle();
     assert!(grid.peers().contains(&straggler[0]));

@@ -6,12 +6,13 @@ use gridvault_protocol::map::{Holder, Map};
 
 use crate::watch::Watch;
 
-/// Dates the draft's new absent owners, and drops the dates of disks that are none any more.
+/// Dates the draft's new absent owners, and drops the dates of disks that are neither that nor sidelined any more.
 pub fn record(map: &mut Map, watch: &Watch) {
     let now_ms = watch.guarded_ms();
     let since =
         |it: Holder| Some((it.disk, map.absent_since_ms.get(&it.disk).copied().into_iter().chain(now_ms).min()?));
-    map.absent_since_ms = map.slots().filter_map(|slot| since(slot.absent_owner?)).collect();
+    let absent = map.slots().filter_map(|slot| slot.absent_owner);
+    map.absent_since_ms = absent.chain(map.sidelined.keys().copied()).filter_map(since).collect();
 }
 
 pub fn away_for<'a>(map: &Map, watch: &'a Watch) -> impl Fn(Holder) -> Duration + use<'a> {

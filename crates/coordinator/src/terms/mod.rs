@@ -25,7 +25,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub use fencing::{End, NotEnded, end};
 use gridvault_protocol::{
-    map::{Holder, Map, Supernode},
+    map::{Map, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
     prefix::Prefix,
 };
@@ -54,12 +54,7 @@ impl Terms {
     pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         placement::finish_handovers(map, health_view);
         let (away_for, timeout) = (absences::away_for(map, watch), map.settings.rebuild_after);
-        // A sidelined disk still serves what it has, so only the time for which it is down counts.
-        let is_overdue = |it: Holder, is_parked| match is_parked {
-            true => watch.is_down(it.node) && watch.down_for(it.node) >= timeout,
-            false => away_for(it) >= timeout,
-        };
-        placement::drop_previous_owners(map, health_view, is_overdue);
+        placement::drop_previous_owners(map, health_view, |home| away_for(home) >= timeout);
         placement::reinstate_previous_owners(map, health_view);
         if self.has_unrecorded_change() {
             self.record_changes(map, health_view, watch);

@@ -69,34 +69,33 @@ async fn a_large_grid_that_grows_hands_over_few_terms_at_once_and_a_failover_wai
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_that_stays_slow_is_tried_once_an_hour_with_one_slot() {
+async fn a_disk_that_stays_slow_is_tried_a_few_times_with_one_slot_and_then_not_for_an_hour() {
     let stage = Stage::formed(16, &["a"]).await;
     let terms = || stage.map().unwrap().supernodes.values().map(|it| it.term.0).sum::<u64>();
     stage.direct("n3", |node| node.slow = true);
     stage.until(|map| owned_by(map, "n3") == 0).await;
-    for _ in 0..2 {
-        let before = terms();
-        sleep(3500 * SECOND).await;
-        assert_eq!(terms(), before);
-        assert!(stage.until(|map| owned_by(map, "n3") > 0).await.abs_diff(100 * SECOND) < 3 * SECOND);
-        stage.until(|map| owned_by(map, "n3") == 0).await;
-        assert_eq!(terms(), before + 2);
-    }
+    let before = terms();
+    let rebuilt_after = stage.until(|map| map.slots().all(|slot| slot.absent_owner.is_none())).await;
+    assert!(rebuilt_after.abs_diff(600 * SECOND) < 10 * SECOND && terms() <= before + 2 * 5, "{rebuilt_after:?}");
+    sleep(10 * SECOND).await;
+    let before = terms();
+    sleep(3000 * SECOND).await;
+    assert_eq!(terms(), before);
+    stage.until(|map| owned_by(map, "n3") > 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn at_most_a_tenth_of_the_disks_stay_sidelined_and_fewer_if_room_is_short() {
     for (percent_full, staying) in [(50, 2), (88, 1), (94, 0)] {
         let (stage, names) = (Stage::formed(20, &["a"]).await, ["n1", "n2", "n3"]);
-        let owned = names.map(|name| owned_by(&stage.map().unwrap(), name));
         stage.0.lock().used_bytes = (1 << 40) / 100 * percent_full;
         names.iter().for_each(|name| stage.direct(name, |node| node.straggles = true));
         stage.until(|map| names.iter().all(|name| owned_by(map, name) == 0)).await;
+        stage.until(|map| map.slots().all(|slot| slot.absent_owner.is_none())).await;
         names.iter().for_each(|name| stage.direct(name, |node| node.straggles = false));
-        sleep(150 * SECOND).await;
+        sleep(250 * SECOND).await;
         let now = names.map(|name| owned_by(&stage.map().unwrap(), name));
         assert_eq!(now.iter().filter(|slots| **slots == 0).count(), staying, "at {percent_full}%");
-        assert!(now.into_iter().zip(owned).all(|(now, before)| now == 0 || now == before), "{now:?}");
     }
 }
 

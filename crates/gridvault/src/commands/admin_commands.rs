@@ -124,8 +124,9 @@ async fn finish_erasing(
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     let (began, patience) = (Instant::now(), SWEEP_TAKES.min(scope.client.options().timeout / 2));
     let is_over = |status: &Status| {
-        // A grid does not settle while it waits for a disk.
-        let waits = status.health != Health::Healthy || status.nodes.iter().any(lacks_a_disk);
+        // A grid does not settle while it waits for a disk, or for room.
+        let is_held_up = status.obstacle.is_some() || status.repair_wait_seconds > 0;
+        let waits = status.health != Health::Healthy || is_held_up || status.nodes.iter().any(lacks_a_disk);
         let has_swept = status.nodes.iter().all(|node| !node.sweep_due) || began.elapsed() >= patience;
         status.settled || (waits && has_swept && status.supernodes.iter().all(|it| !it.splitting))
     };
@@ -212,6 +213,11 @@ pub enum NodeAdmin {
         // and follow them with `status`. Nothing was measured, and there is no journal entry.
         #[arg(long)]
         no_wait: bool,
+        /// Go ahead even if the grid could then no longer survive the loss of a host, or of a rack
+        // Off by default, since no drain can be taken back. Turn it on to shrink a grid below four hosts or racks of three
+        // nodes (journal 5000). It has no gain to measure.
+        #[arg(long)]
+        accept_no_margin: bool,
     },
     /// Give up a dead node, or the failed disks of a live node, and rebuild their data elsewhere
     ///
@@ -242,8 +248,12 @@ pub enum NodeAdmin {
 impl NodeAdmin {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
-            Self::Drain { name, no_wait } => {
-                refuse_a_drain_that_needs_absent_nodes(&client.status().await?, &name)?;
+            Self::Drain { name, no_wait, accept_no_margin } => {
+                let status = client.status().await?;
+                refuse_a_drain_that_needs_absent_nodes(&status, &name)?;
+                if let Some(cost) = cost_in_margin(&status, std::slice::from_ref(&name)).filter(|_| !accept_no_margin) {
+                    bail!("{cost}; add nodes first, or pass --accept-no-margin");
+                }
                 let admin_reply = execute_by_name(client, AdminCommand::Drain { node: name.clone() }).await?;
                 if no_wait {
                     note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
@@ -262,6 +272,8 @@ impl NodeAdmin {
             }
             Self::Roll(args) => super::roll::run(client, args).await?,
             Self::Preview { add, drain } => {
+                // Which hosts the new nodes would be on is not known.
+                let cost = cost_in_margin(&client.status().await?, &drain);
                 let AdminReply::Previewed(preview) =
                     execute_by_name(client, AdminCommand::Preview { add, drain }).await?
                 else {
@@ -271,6 +283,12 @@ impl NodeAdmin {
                 let (splits, moves) = (count(splits as usize, "supernode"), count(moves as usize, "slot"));
                 print(format_args!("This would split {splits} and move {moves}, or {}.", size(bytes)))?;
                 print(format_args!("The fullest disk would then be {}% full.", preview.fullest_percent))?;
+                if let Some(cost) = cost {
+                    print(format_args!(
+                        "Warning: {cost}{}.",
+                        if add > 0 { ", unless new nodes take their place" } else { "" }
+                    ))?;
+                }
                 ensure!(
                     preview.stranded_slots == 0,
                     "{} would not fit on the remaining nodes; add nodes first",
@@ -296,6 +314,16 @@ fn after_a_drain(status: &Status, name: &str) -> String {
     } else {
         format!("Stop it, then {forget}.")
     }
+}
+
+/// What it would cost to drain these nodes, unless that is refused anyway for leaving too few.
+fn cost_in_margin(status: &Status, nodes: &[String]) -> Option<String> {
+    let staying = status.nodes.iter().filter(|node| !node.draining && !nodes.contains(&node.name)).count();
+    let place = status.margin_lost_without(nodes).filter(|_| staying >= SLOTS)?.name();
+    Some(format!(
+        "without {}, the margin of {place}s would be 0: the loss of one {place} would put backups out of reach",
+        nodes.join(", ")
+    ))
 }
 
 /// The coordinator counts the members, up or not. Only the operator knows whether one will return, and no drain can be

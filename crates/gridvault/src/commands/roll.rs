@@ -156,7 +156,10 @@ fn obstacle(status: &Status, restarted: &[NodeStatus]) -> Option<String> {
     }
     // A restarted node must have its slots back first, or the next restart could take down its stand-ins.
     // Versions that lack abandoned blocks make the grid unavailable, and a restart no riskier.
-    let is_whole = status.supernodes.iter().all(|one| one.health == Health::Healthy && one.moving_slots == 0);
+    // A slot that two sound disks share for lack of room would be waited for in vain.
+    let has_no_room = status.obstacle == Some(gridvault_api::Obstacle::Room);
+    let is_whole =
+        status.supernodes.iter().all(|one| one.health == Health::Healthy && (one.moving_slots == 0 || has_no_room));
     (!is_whole).then(|| "the grid has not recovered".into())
 }
 

@@ -1,8 +1,8 @@
 //! `gridvault status`: the grid's health, space, garbage collection and nodes, with advice on what to do next.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Health, Margin, NodeStatus, Obstacle, Status, SupernodeStatus};
+use gridvault_api::{Error, Health, Margin, NodeStatus, Obstacle, Place, Status, SupernodeStatus};
 use gridvault_client::{Client, Options};
 use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
@@ -150,12 +150,13 @@ fn render(status: &Status, all: bool) -> String {
     parts.extend(listing(&header, supernodes.into_iter().map(supernode_row).collect(), &[2, 3, 4, 5, 6], all));
 
     parts.extend(status.ungoverned.as_ref().map(|ungoverned| ungoverned.advice.clone()));
-    parts.extend(status.nodes.iter().any(|node| node.full_disks > 0).then(|| FULL_DISKS_ADVICE.to_owned()));
+    parts.extend(full_disks(status));
     let standstill = status.standstill.as_ref().map(|why| format!("Some data cannot be read: {why}."));
     parts.extend(standstill.or_else(|| advice(status).map(str::to_owned)));
     parts.extend(status.clock.and_then(|clock| clock.doubt()).map(|doubt| format!("Warning: {doubt}.")));
     parts.extend(status.crowding.as_ref().map(|crowding| format!("Warning: {crowding}.")));
     parts.extend(super::supernode::notices(status));
+    parts.extend(overcrowding_warning(status));
     parts.extend(rack_warning(status));
     parts.join("\n\n")
 }
@@ -346,6 +347,31 @@ fn rack_warning(status: &Status) -> Option<String> {
             "Warning: no rack is set for {}. One rack may so have four fragments of a block, and its failure would then \
              put data out of reach. Set `rack` for each node, and restart it.",
             count(without, "node")
+        )
+    })
+}
+
+/// Names the hosts that need room, unless all do. No host takes a fourth fragment for the sake of another's room.
+fn full_disks(status: &Status) -> Option<String> {
+    const MOST_NAMED: usize = 8;
+    let full = BTreeSet::from_iter(status.nodes.iter().filter(|node| node.full_disks > 0).map(|node| &*node.host));
+    let are_all_full = status.nodes.iter().all(|node| full.contains(&*node.host));
+    let named = Vec::from_iter(full.iter().copied().take(MOST_NAMED)).join(", ");
+    match full.len() {
+        0 => None,
+        _ if are_all_full => Some(FULL_DISKS_ADVICE.to_owned()),
+        1..=MOST_NAMED => Some(format!("{FULL_DISKS_ADVICE} Room is needed on {named}.")),
+        more => Some(format!("{FULL_DISKS_ADVICE} Room is needed on {named} and {} more.", more - MOST_NAMED)),
+    }
+}
+
+fn overcrowding_warning(status: &Status) -> Option<String> {
+    let counts = Place::ALL.map(|place| (place.name(), status.overcrowded_supernodes(place)));
+    counts.into_iter().find(|(_, supernodes)| *supernodes > 0).map(|(place, supernodes)| {
+        format!(
+            "Warning: one {place} has over three slots in {}, so its loss would put data out of reach. The grid undoes \
+             that as soon as the other {place}s have nodes up, with room.",
+            count(supernodes, "supernode")
         )
     })
 }

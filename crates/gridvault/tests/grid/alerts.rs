@@ -82,6 +82,19 @@ fn alerts_fire_as_more_and_more_nodes_fail() {
 }
 
 #[test]
+fn an_alert_fires_while_a_failure_has_put_four_fragments_on_one_host() {
+    let grid = Grid::up("--nodes 16 --hosts 4 --slots-per-node 1 --rebuild-after 1s");
+    let (prometheus, nodes) = (Prometheus::start(&[&grid], None, &hasty_rules(), INTERVAL), grid.status().nodes);
+    let dead = Vec::from_iter(nodes.iter().filter(|it| it.host == nodes[0].host).map(|it| it.name.clone()).take(2));
+    grid.kill(&dead);
+    assert_fire(&prometheus, "Overcrowded");
+    assert!(grid.run("status").text().contains("one host has over three slots") && !grid.status().settled);
+    grid.start(&dead);
+    grid.settle();
+    assert_eq!(grid.status().margin.hosts, 1);
+}
+
+#[test]
 fn alerts_fire_for_a_disk_that_is_not_mounted_and_a_coordinator_that_is_lost() {
     let grid = Grid::up("--nodes 12 --slots-per-node 1 --disks-per-node 2");
     let (prometheus, node) = (Prometheus::start(&[&grid], None, &hasty_rules(), INTERVAL), ["node-05".to_owned()]);

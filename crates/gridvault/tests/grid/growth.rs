@@ -171,6 +171,22 @@ fn a_drain_that_needs_a_node_which_is_down_is_refused_until_that_is_back() {
 }
 
 #[test]
+fn a_drain_that_would_cost_the_margin_of_hosts_asks_first() {
+    let grid = Grid::up("--nodes 16 --hosts 4 --slots-per-node 1");
+    let nodes = grid.status().nodes;
+    let names = Vec::from_iter(nodes.iter().filter(|node| node.host == nodes[0].host).map(|node| &node.name));
+    let preview = grid.run(&format!("node preview --drain {} --drain {}", names[0], names[1])).succeeds();
+    assert!(preview.text().contains("the margin of hosts would be 0"));
+    grid.run(&format!("node drain {}", names[0])).succeeds();
+    assert!(grid.run(&format!("node drain {}", names[1])).exits(1).stderr.contains("--accept-no-margin"));
+    grid.settle();
+    assert_eq!(grid.status().margin.hosts, 1);
+    grid.run(&format!("node drain {} --accept-no-margin", names[1])).succeeds();
+    grid.settle();
+    assert_eq!(grid.status().margin.hosts, 0);
+}
+
+#[test]
 fn a_rolling_restart_does_not_begin_without_a_coordinator() {
     let grid = Grid::up("");
     grid.kill(&grid.names("coordinator"));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use gridvault_api::{DomainFigures, Group, Health, LastNight, NodeStatus, Obstacle, Status};
+use gridvault_api::{DomainFigures, Group, Health, LastNight, NodeStatus, Obstacle, Place, Status};
 
 use super::MetricWriter;
 
@@ -35,6 +35,8 @@ fn safety(out: &mut MetricWriter, status: &Status) -> fmt::Result {
     out.gauges("gridvault_grid_supernodes", "Supernodes that are known to be in each state.", "state", supernodes)?;
     out.gauges("gridvault_grid_margin", "At least so many more nodes, hosts or racks may be lost with every block still readable.", "of", margin)?;
     out.gauges("gridvault_grid_write_margin", "At least so many more may be lost with new backups still being taken.", "of", write_margin)?;
+    let overcrowded = Place::ALL.map(|place| (place.name(), status.overcrowded_supernodes(place) as u64));
+    out.gauges("gridvault_grid_overcrowded_supernodes", "Supernodes with over three slots on one host or rack, though the grid's nodes allow three.", "place", overcrowded)?;
     out.flag("gridvault_grid_writable", "1 if every supernode takes writes.", status.writable)?;
     out.gauge("gridvault_grid_doubtful_blocks", "Blocks that cannot be checked, because nodes do not reach each other.", status.doubtful_blocks)?;
     out.gauge("gridvault_grid_unconfirmed_blocks", "Blocks of interrupted writes that too few disks hold.", status.unconfirmed_blocks)?;

@@ -21,6 +21,7 @@ pub fn encode(out: &mut MetricWriter, report: &NodeReport, missing_disks: usize)
     out.flags("gridvault_node_failed_folder", "1 for each folder whose disk is absent, has failed or hangs.", report.failed_folders.iter().map(|it| [("folder", &*it.folder)]))?;
     out.gauges("gridvault_disk_capacity_bytes", "Capacity of the disk.", "disk", disks(|it| it.capacity_bytes))?;
     out.gauges("gridvault_disk_used_bytes", "Space used on the disk.", "disk", disks(|it| it.used_bytes))?;
+    out.gauges("gridvault_disk_limit_bytes", "What the space used may grow to before the disk is full.", "disk", disks(|it| it.limit_bytes))?;
     out.gauges("gridvault_disk_full", "1 if only the disk's reserve is left.", "disk", disks(|it| it.full.into()))?;
     out.gauges("gridvault_disk_failed", "1 if a write or a sync has failed on the disk.", "disk", disks(|it| it.failed.into()))?;
     out.counter("gridvault_disk_reads", "Reads from all the node's disks.", usage.disk_reads as f64)?;

@@ -41,7 +41,7 @@ struct Block {
     found: usize,
     /// Set once a whole fragment of a stripe has been corrupt.
     remains: Option<Box<Remains>>,
-    /// The slots whose owners have sent a bad fragment.
+    /// The slots whose holders have sent a bad fragment.
     corrupt: Vec<u8>,
     /// The slots in which any holder has sent a bad fragment, or could not read its own.
     flawed: [bool; SLOTS],
@@ -93,13 +93,17 @@ impl<'a> Gathering<'a> {
         parts: Vec<Part>,
         is_avoided: impl Fn(NodeId) -> bool,
         is_stuck: impl Fn(NodeId) -> bool,
+        is_for_a_client: bool,
     ) -> Self {
         let mut sources: Vec<_> = Shard::all_of(supernode).collect();
         // The sort is stable, so the nine data slots, which need no Reed-Solomon decoding, come first. A slot that has
         // changed owner goes later, since it is not known which of its holders has the fragment.
         let slot = |shard: &Shard| &supernode.slots[usize::from(shard.slot)];
         let is_late = |shard: &Shard| is_avoided(shard.holder.node) || slot(shard).mount.is_none();
-        sources.sort_by_cached_key(|shard| (is_late(shard), !slot(shard).previous_owners.is_empty()));
+        // A client reads a whole stripe only after a wrong piece, and then the slot that sent it must show its checksum.
+        let seeks_rot =
+            is_for_a_client && parts.iter().any(|it| it.piece.is_none() && it.location.payload.stripe.is_some());
+        sources.sort_by_cached_key(|shard| (is_late(shard), !seeks_rot && !slot(shard).previous_owners.is_empty()));
         let is_stuck = sources.iter().map(|shard| is_stuck(shard.holder.node) || slot(shard).mount.is_none()).collect();
         let asked = vec![Asked::No; sources.len()];
         let block = |Part { location, piece }| Block {
@@ -190,8 +194,8 @@ impl<'a> Gathering<'a> {
                 block.found += usize::from(block.fragments[usize::from(shard.slot)].replace(good).is_none());
                 return;
             }
-            Some(None) if shard.is_owners(self.supernode) => block.corrupt.push(shard.slot),
-            _ => {}
+            Some(None) => block.corrupt.push(shard.slot),
+            None => {}
         }
         block.flawed[usize::from(shard.slot)] |= was_sent;
         block.rotten.extend(was_sent.then_some(shard));
@@ -216,7 +220,7 @@ impl<'a> Gathering<'a> {
         self.needs_requests = true;
     }
 
-    /// The owners' files in which a bad fragment was found, of any block or only of those that can be decoded.
+    /// The files in which a bad fragment was found, of any block or only of those that can be decoded.
     pub fn corrupt_files(&self, only_if_decodable: bool) -> BTreeSet<(ContainerId, u8)> {
         let counts = |block: &&Block| !only_if_decodable || block.is_complete();
         let blocks = self.blocks.iter().filter(counts);

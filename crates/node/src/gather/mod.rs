@@ -285,7 +285,8 @@ impl BlockReader {
     ) -> impl Iterator<Item = Result<Bytes, Shortfall>> + Send + use<> {
         let is_avoided = |node| self.rpc.is_avoided(node) || self.slow_holders.contains(node);
         let is_stuck = |node| self.rpc.is_avoided(node) || self.stuck_holders.contains(node);
-        let begin = |(supernode, parts)| Gathering::new(supernode, parts, is_avoided, is_stuck);
+        let begin =
+            |(supernode, parts)| Gathering::new(supernode, parts, is_avoided, is_stuck, !purpose.is_background());
         let mut gatherings: Vec<_> = shares.into_iter().map(begin).collect();
         let (mut calls, began) = (FuturesUnordered::new(), Instant::now());
         let hedge = &mut Hedge::new(purpose, began);

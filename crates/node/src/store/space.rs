@@ -20,6 +20,8 @@ const LEFT_BY_GROWTH: u64 = 16;
 pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
 const LEFT_BY_LOGS: u64 = 1024;
+/// Repairs that are not critical, and moves, leave backups `1 / N` of what the disk holds when full.
+const KEPT_FOR_BACKUPS: u64 = 32;
 /// The file system itself needs some space for any write.
 pub(super) const LEFT_BY_COMMITS: u64 = 2048;
 /// Enough to tell whether a file system gives out space at all.
@@ -94,6 +96,11 @@ impl Volume {
 }
 
 impl Store {
+    /// A file system may be enlarged while it is mounted, and may be smaller than its part of the node's `capacity`.
+    pub(super) fn capacity_bytes(&self) -> u64 {
+        self.most_bytes.unwrap_or(u64::MAX).min(self.volume.space().total_bytes)
+    }
+
     pub(super) async fn measure_space(&self) {
         self.measure_space_for(0).await;
     }
@@ -119,7 +126,7 @@ impl Store {
     /// See [`gridvault_protocol::survey::Inventory::free_percent`].
     pub fn free_percent(&self) -> u8 {
         // Compaction's copies and the journal come and go, and must not fill the disk meanwhile.
-        let passing = (reserve(self.capacity_bytes) / 2).min(4 << 30);
+        let passing = (reserve(self.capacity_bytes()) / 2).min(4 << 30);
         let free = u128::from(self.bytes_until_full().unwrap_or(0).saturating_sub(passing));
         (100 * free / (free + u128::from(self.volume.used_bytes())).max(1)) as u8
     }
@@ -132,13 +139,13 @@ impl Store {
 
     /// Two segments of a disk that is nearly full.
     fn journal_bytes(&self) -> u64 {
-        2 * (self.capacity_bytes / 64).min(self.limits.segment_bytes)
+        2 * (self.capacity_bytes() / 64).min(self.limits.segment_bytes)
     }
 
     /// What counts against the capacity. The reserve holds the journal, or a disk would be full only while it takes backups.
     fn counted_bytes(&self) -> u64 {
         // Repairs must still have room on a disk that is just full.
-        let held = self.journal_bytes().min(reserve(self.capacity_bytes) / 4);
+        let held = self.journal_bytes().min(reserve(self.capacity_bytes()) / 4);
         self.volume.used_bytes().saturating_sub(self.volume.passing_bytes().min(held))
     }
 
@@ -154,20 +161,23 @@ impl Store {
     }
 
     fn bytes_until_full(&self) -> Option<u64> {
-        let reserve = reserve(self.capacity_bytes);
+        let reserve = reserve(self.capacity_bytes());
         let (headroom, space) = (self.headroom_bytes(), self.volume.space());
         let kept = reserve.max(reserve / 2 + self.headroom_for_state());
-        let of_capacity = self.capacity_bytes.checked_sub(self.counted_bytes() + kept);
+        let of_capacity = self.capacity_bytes().checked_sub(self.counted_bytes() + kept);
         let of_file_system = space.free_bytes.checked_sub(self.volume.margin(LEFT_BY_BACKUPS) + headroom);
         of_capacity.min(of_file_system).filter(|_| !self.volume.is_overflowing())
     }
 
     /// Only work that leaves the disk no fuller may exceed its capacity.
     pub fn room(&self) -> Room {
-        let (room, left) = (self.room_in_file_system(), self.capacity_bytes.saturating_sub(self.volume.used_bytes()));
-        let beyond = |share| left.saturating_sub(self.volume.margin(share).min(scale(self.capacity_bytes) / share));
+        let (room, left) = (self.room_in_file_system(), self.capacity_bytes().saturating_sub(self.volume.used_bytes()));
+        let beyond = |share| left.saturating_sub(self.volume.margin(share).min(scale(self.capacity_bytes()) / share));
+        // A repair that cannot be finished must not stop backups. On a disk that is full anyway, it has none to stop.
+        let beside_backups =
+            self.bytes_until_full().map(|left| left.saturating_sub(self.limit_bytes() / KEPT_FOR_BACKUPS));
         Room {
-            repair: room.repair.min(beyond(LEFT_BY_REPAIRS)),
+            repair: room.repair.min(beyond(LEFT_BY_REPAIRS)).min(beside_backups.unwrap_or(u64::MAX)),
             growth: room.growth.min(beyond(LEFT_BY_GROWTH)),
             ..room
         }
@@ -183,8 +193,8 @@ impl Store {
     /// The most that one segment of the journal may take. Two such take a quarter of the free space, or fit into the
     /// reserve.
     pub(super) fn room_for_segment(&self) -> u64 {
-        let free = self.capacity_bytes.saturating_sub(self.volume.used_bytes()).min(self.volume.space().free_bytes);
-        (self.capacity_bytes / 64).max(free / 8)
+        let free = self.capacity_bytes().saturating_sub(self.volume.used_bytes()).min(self.volume.space().free_bytes);
+        (self.capacity_bytes() / 64).max(free / 8)
     }
 
     /// Whether a checkpoint of so many `bytes` should be written anew, and not get another run. What that run supersedes

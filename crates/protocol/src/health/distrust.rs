@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Surveyed;
+use super::{MAX_SUSPECTS, Surveyed};
 use crate::{
     QUORUM, SLOTS,
     maintenance::{MaintenanceTask, Urgency},
@@ -53,13 +53,15 @@ pub(super) fn doubted_previous_owners(
 #[derive(Default)]
 pub(super) struct PreviousOwners {
     answered: BTreeSet<(ContainerId, u8, Holder)>,
+    /// The files of which a reader has got a bad fragment, from whichever holder. Each is asked about anew.
+    reported: BTreeSet<(ContainerId, u8)>,
 }
 
 impl PreviousOwners {
     pub fn checks_due(&mut self, harmed: &BTreeSet<ContainerId>, surveyed: Surveyed) -> Vec<MaintenanceTask> {
         self.answered.retain(|(container, ..)| harmed.contains(container));
-        let mut tasks = Vec::new();
-        for (slot, holdings) in (0..).zip(surveyed.holdings).take_while(|_| !harmed.is_empty()) {
+        let (mut tasks, reported) = (Vec::new(), std::mem::take(&mut self.reported));
+        for (slot, holdings) in (0..).zip(surveyed.holdings) {
             for &(holder, ref disk) in &holdings.previous_owners {
                 if disk.is_distrusted
                     || disk.disk != DiskState::Working
@@ -75,13 +77,25 @@ impl PreviousOwners {
                     holder,
                     urgency: Urgency::High,
                 };
-                tasks.extend(harmed.iter().filter(is_due).map(check));
+                let mut due = BTreeSet::from_iter(harmed.iter().filter(is_due));
+                for file @ (id, _) in reported.iter().filter(|(_, at)| *at == slot) {
+                    if disk.containers.get(id).is_some_and(|held| !held.has_rot) {
+                        due.insert(id);
+                        self.reported.insert(*file);
+                    }
+                }
+                tasks.extend(due.into_iter().map(check));
             }
         }
         tasks
     }
 
+    pub fn note_reports(&mut self, files: &[(ContainerId, u8)]) {
+        self.reported.extend(files.iter().take(MAX_SUSPECTS.saturating_sub(self.reported.len())));
+    }
+
     pub fn note_answer(&mut self, container: ContainerId, slot: u8, holder: Holder) {
+        self.reported.remove(&(container, slot));
         self.answered.insert((container, slot, holder));
     }
 }

@@ -274,6 +274,7 @@ impl SupernodeHealth {
                 self.strays.note_surveyed(supernode, state);
             }
             Event::BadFragments(files) => {
+                self.previous_owners.note_reports(files);
                 self.suspects.extend(files.iter().take(MAX_SUSPECTS.saturating_sub(self.suspects.len())));
                 return vec![Effect::Survey];
             }

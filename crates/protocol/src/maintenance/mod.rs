@@ -306,7 +306,9 @@ impl TaskPlanner<'_> {
         findings.sort_by_key(|finding| (finding.fragments(), Reverse(unproven(finding))));
         findings.into_iter().filter_map(move |finding| {
             let suspects = self.suspects.range((finding.id, 0)..=(finding.id, u8::MAX)).count();
-            let urgency = match finding.fragments().saturating_sub(QUORUM) {
+            // Two fragments on one node are lost together.
+            let nodes = BTreeSet::from_iter(finding.spread.iter().flatten().map(|(holder, _)| holder.node)).len();
+            let urgency = match finding.fragments().min(nodes).saturating_sub(QUORUM) {
                 0 => Urgency::Critical,
                 1 => Urgency::High,
                 // Blocks may be lost, and deduplication suffers until that is known (R10).
@@ -320,12 +322,12 @@ impl TaskPlanner<'_> {
             let mut slots = self.owners_where(|slot, owner| match finding.owners[slot] {
                 // A task that must fail would take the turn of those that free space.
                 Possession::Lacks if u64::from(finding.container.length) > room(owner) => false,
+                Possession::Lacks if self.is_needed_for_another_slot(finding, slot, urgency) => false,
                 Possession::Lacks if urgency == Urgency::Critical => true,
                 Possession::Lacks if self.left_with_previous_owner(finding, slot).is_some_and(|it| it.1.has_rot) => {
                     true
                 }
                 Possession::Lacks if self.supernode.slots[slot].absent_owner.is_some() => false,
-                Possession::Lacks if self.is_needed_for_another_slot(finding, slot) => false,
                 // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
                 Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
                 Possession::Lacks => urgency == Urgency::High || !owner.is_full() || has_gap(owner),
@@ -390,11 +392,12 @@ impl TaskPlanner<'_> {
 
     /// R12: whether the slot's owner has this container as the previous owner of another slot, and has yet to pass it on.
     /// Owners that would wait for each other in a ring do not wait, and so are filled together.
-    fn is_needed_for_another_slot(&self, finding: &Finding, slot: usize) -> bool {
+    fn is_needed_for_another_slot(&self, finding: &Finding, slot: usize, urgency: Urgency) -> bool {
+        let is_filled = |at: usize| urgency == Urgency::Critical || self.supernode.slots[at].absent_owner.is_none();
         self.awaited_by(finding, slot).any(|first| {
             let (mut reached, mut unvisited) = (BTreeSet::from([first]), vec![first]);
             while let Some(at) = unvisited.pop() {
-                if matches!(finding.owners[at], Possession::Lacks) && self.supernode.slots[at].absent_owner.is_none() {
+                if matches!(finding.owners[at], Possession::Lacks) && is_filled(at) {
                     unvisited.extend(self.awaited_by(finding, at).filter(|next| reached.insert(*next)));
                 }
             }

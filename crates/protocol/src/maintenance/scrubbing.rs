@@ -55,12 +55,10 @@ impl TaskPlanner<'_> {
                 let left = self.left_with_previous_owner(finding, slot.into());
                 let Some((holder, held)) = left.filter(|(_, held)| held.checked < Some(pass)) else { continue };
                 progress.note_unread(holder, held.checked, bytes);
-                // The move verifies the file, and a scheduled pass can wait for that.
-                let will_move = owner(&slot).is_some_and(|owner| !owner.is_full() && bytes <= owner.room.repair);
                 let previous_owners = &self.holdings[usize::from(slot)].previous_owners;
                 let is_distrusted = previous_owners.iter().any(|(it, disk)| *it == holder && disk.is_distrusted);
                 let urgency = if is_distrusted { Urgency::Normal } else { urgency };
-                if !held.has_rot && (urgency > Urgency::Low || !will_move) {
+                if !held.has_rot {
                     tasks.push((rank, MaintenanceTask::CheckPreviousOwner { container, slot, holder, urgency }));
                 }
             }

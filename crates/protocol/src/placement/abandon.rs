@@ -146,12 +146,12 @@ fn empty_successor(
     let (mut layout, mut owners) = (Layout::new(map, health_view), Vec::<Holder>::new());
     layout.remove(old, health_view);
     while owners.len() < SLOTS {
-        let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
-        let chosen = layout.choose(&vacancy, old.prefix, |holder, disk| {
-            let report = health_view.disk(holder).filter(|_| !layout.is_drained(holder.node))?;
+        let vacancy = layout.vacancy_beside(old.prefix, owners.iter().map(|owner| owner.node));
+        let chosen = vacancy.choose(health_view, |holder, disk| {
+            health_view.disk(holder).filter(|_| !layout.is_drained(holder.node))?;
             // These must first set their files aside. If six failed to, nothing could end the new term.
             let has_old_files = old.slots.iter().any(|slot| slot.owner == holder);
-            Some((health_view.holds_up_writes(holder), has_old_files, report.full, disk.draining))
+            Some(((health_view.holds_up_writes(holder), has_old_files), disk.draining))
         });
         owners.push(chosen.ok_or(NotAbandoned::TooFewNodes)?);
     }

@@ -68,8 +68,8 @@ fn place_supernodes(map: &mut Map, health_view: &HealthView) -> Option<()> {
     for prefix in prefixes {
         let mut owners: Vec<Holder> = Vec::new();
         while owners.len() < SLOTS {
-            let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
-            owners.push(layout.choose(&vacancy, prefix, |_, disk| disk.counts.then_some(()))?);
+            let vacancy = layout.vacancy_beside(prefix, owners.iter().map(|owner| owner.node));
+            owners.push(vacancy.choose(health_view, |_, disk| disk.counts.then_some(((), ())))?);
         }
         // Restores read the first nine slots, so every disk should have its share of those.
         owners.sort_by_key(|owner| surplus.get(owner).copied().unwrap_or(0));

@@ -9,7 +9,7 @@ use gridvault_api::Parity;
 
 use super::{Sideline, membership::missing_disks};
 use crate::{
-    detector::timeouts::STALLED,
+    detector::timeouts::{SILENT, STALLED},
     id_map::IdMap,
     map::{DiskId, Holder, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
@@ -36,12 +36,12 @@ pub struct HealthView {
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
     chains: IdMap<Prefix, ChainReport>,
-    /// The files that disks are waiting to be told they may delete. Left empty unless some disk is sidelined.
-    unswept: BTreeSet<(Prefix, u8, DiskId)>,
     /// The footprint that a slot of all addresses would have, going by the leaders that have reported.
     footprint_of_all: f64,
+    /// Likewise, the space that such a slot would take.
+    pub(crate) slot_bytes_of_all: f64,
     /// Whether some supernode has 8+4 blocks, or some domain has chosen that.
-    uses_parity_four: bool,
+    pub(super) uses_parity_four: bool,
     /// The supernodes that have passed a [self-survey](crate::self_survey).
     self_surveyed: BTreeSet<Prefix>,
     /// The disks that the map lists under a node that is up, and that the node does not have, not even as failed.
@@ -52,7 +52,7 @@ pub struct HealthView {
     pub on_probation: BTreeSet<Holder>,
     /// Those of them that have been slow, or have failed twice, each with whether its whole node was late.
     pub offenders: BTreeMap<Holder, bool>,
-    /// Those of [`Map::sidelined`] that have not been mounted again.
+    /// Those of [`Map::sidelined`] that have not been mounted again, and are still owed slots or trust.
     pub sidelined: BTreeMap<Holder, Sideline>,
     /// Nodes that answer the coordinator, but not the other nodes.
     pub cut_off: BTreeSet<NodeId>,
@@ -86,9 +86,6 @@ impl HealthView {
                     health_view.remounting.insert(holder);
                 }
             }
-            for files in report.unswept.iter().filter(|_| !map.sidelined.is_empty()) {
-                health_view.unswept.extend(files.slots.iter().map(|slot| (files.chain, *slot, files.disk)));
-            }
             health_view.missing.extend(missing_disks(map, node, report));
             for chain in &report.leading {
                 let Some(supernode) = map.supernodes.get(&chain.prefix) else { continue };
@@ -99,13 +96,15 @@ impl HealthView {
             }
         }
         health_view.disks.sort_unstable_keys();
-        let lasts = |(it, sideline): &(Holder, Sideline)| health_view.mount(*it).is_none_or(|it| it == sideline.mount);
+        let lasts = |(it, sideline): &(Holder, Sideline)| {
+            !sideline.is_over() && health_view.mount(*it).is_none_or(|it| it == sideline.mount)
+        };
         health_view.sidelined = map.sidelined.iter().map(|(it, sideline)| (*it, *sideline)).filter(lasts).collect();
-        let known = health_view.chains.values().filter_map(|chain| Some((chain.prefix, chain.contents?)));
-        let (bytes, shares) = known.fold((0.0, f64::MIN_POSITIVE), |(bytes, shares), (prefix, contents)| {
-            (bytes + contents.slot_footprint() as f64, shares + prefix.share())
-        });
-        health_view.footprint_of_all = bytes / shares;
+        let known = || health_view.chains.values().filter_map(|chain| Some((chain.prefix, chain.contents?)));
+        let shares = known().map(|(prefix, _)| prefix.share()).sum::<f64>().max(f64::MIN_POSITIVE);
+        let of_all = |size: fn(&Contents) -> u64| known().map(|(_, it)| size(&it) as f64).sum::<f64>() / shares;
+        (health_view.footprint_of_all, health_view.slot_bytes_of_all) =
+            (of_all(Contents::slot_footprint), of_all(Contents::slot_bytes));
         let mut contents = health_view.chains.values().filter_map(|chain| chain.contents);
         health_view.uses_parity_four = contents.any(|it| it.parity_four_bytes > 0) || map.domains.has_parity_four();
         health_view
@@ -130,31 +129,17 @@ impl HealthView {
         self.sidelined.get(&holder).is_some_and(|sideline| !sideline.admits(prefix))
     }
 
-    /// Whether the drive itself still hangs, or is slow to read, so that its fragments are of little use.
+    /// Whether the drive itself hangs, fails reads or is slow with them, so that its fragments are of little use.
     pub(super) fn is_ailing(&self, holder: Holder) -> bool {
-        let ails = |it: Timing| it.stalled_for >= STALLED || !it.read.is_zero() || it.answers_no_read;
+        let ails = |it: Timing| it.stalled_for >= STALLED || !it.read.is_zero();
         let is_starved = self.sidelined.get(&holder).is_some_and(|sideline| sideline.is_starved);
-        self.disk(holder).is_some_and(|disk| hangs(disk) || (!is_starved && ails(disk.timing)))
+        self.disk(holder)
+            .is_some_and(|disk| hangs(disk) || disk.timing.answers_no_read || (!is_starved && ails(disk.timing)))
     }
 
-    /// Whether the slot's absent owner is sidelined, and nothing shows that it and its stand-in lack anything between
-    /// them. Such a slot is neither rebuilt nor waited for. Any further harm to it ends that, and so does a change of
-    /// parity, or a third disk with old files of the slot. Both wait for an owner that has everything.
-    pub fn is_parked(&self, supernode: &Supernode, index: usize) -> bool {
-        let slot = &supernode.slots[index];
-        let has_a_gap = |survey: &Survey| {
-            survey.unheard.iter().all(|(at, _)| usize::from(*at) != index)
-                && !survey.unjoined.contains(&(index as u8))
-                && survey.spreads.iter().any(|spread| spread[index].is_none())
-        };
-        let keeps_old_files = |chain: Prefix| {
-            let mut disks =
-                self.unswept.range((chain, index as u8, DiskId(0))..=(chain, index as u8, DiskId(u64::MAX)));
-            disks.any(|(.., disk)| !slot.names(*disk))
-        };
-        slot.absent_owner.is_some_and(|it| self.sidelined.contains_key(&it) && slot.previous_owners == [it])
-            && !supernode.prefix.lineage().any(keeps_old_files)
-            && !self.survey(supernode).is_some_and(|survey| has_a_gap(survey) || survey.unconverted_bytes > 0)
+    /// Whether the leader has found that it cannot read from the slot's absent home.
+    pub(super) fn is_home_unreached(&self, supernode: &Supernode, index: usize) -> bool {
+        self.survey(supernode).is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)))
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -257,9 +242,29 @@ impl HealthView {
         contents.map_or((self.footprint_of_all * prefix.share()) as u64, |contents| contents.slot_footprint())
     }
 
-    /// Whether any leader has reported its contents. Otherwise every [footprint](Self::slot_footprint) seems to be zero.
-    pub(super) fn knows_footprints(&self) -> bool {
-        self.chains.values().any(|chain| chain.contents.is_some())
+    /// At most how many bytes the owner of a slot that has changed hands has yet to get, and their footprint. A stand-in
+    /// gets them only if its home stays away.
+    pub(super) fn to_be_copied(&self, supernode: &Supernode, index: usize) -> (u64, u64) {
+        let (slot, prefix) = (&supernode.slots[index], supernode.prefix);
+        let (bytes, footprint) = (self.slot_bytes(prefix), self.slot_footprint(prefix));
+        match self.survey(supernode).filter(|survey| self.serves(slot) && !survey.unjoined.contains(&(index as u8))) {
+            _ if slot.absent_owner.is_some_and(|home| self.disk(home).is_some()) => (0, 0),
+            Some(survey) if survey.caught_up[index] => (0, 0),
+            Some(survey) if (1..bytes).contains(&survey.pending_bytes) => {
+                (survey.pending_bytes, (footprint as f64 * survey.pending_bytes as f64 / bytes as f64) as u64)
+            }
+            _ => (bytes, footprint),
+        }
+    }
+
+    /// Whether the disk is up, and yet would hardly take a write just now.
+    pub(super) fn is_blocked(&self, holder: Holder) -> bool {
+        self.cut_off.contains(&holder.node) || self.disk(holder).is_some_and(|disk| disk.timing.stalled_for >= SILENT)
+    }
+
+    /// Whether the disk is blocked, or has been slow or has failed twice within the last seconds.
+    pub(super) fn is_suspect(&self, holder: Holder) -> bool {
+        self.is_blocked(holder) || self.slow.contains(&holder) || self.offenders.contains_key(&holder)
     }
 
     /// The nodes whose fragments in `spread` still count. Those of a disk that has since been remounted do not (R8).
@@ -293,6 +298,10 @@ impl HealthView {
                 let is_unverified = survey.is_some_and(|survey| survey.unverified.contains(&index));
                 fragment.take_if(|(holder, _)| is_unverified && *holder == supernode.slots[usize::from(index)].owner);
                 fragment.take_if(|(holder, _)| survey.is_some_and(|survey| survey.doubted.contains(&(index, *holder))));
+                let unreached = supernode.slots[usize::from(index)].absent_owner;
+                fragment.take_if(|(holder, _)| {
+                    Some(*holder) == unreached && self.is_home_unreached(supernode, index.into())
+                });
             }
             self.holding(&spread).map(|node| [node; 2]).collect()
         };
@@ -380,7 +389,6 @@ impl HealthView {
         let is_away = |holder| losing.is_some_and(|survey| survey.unheard.contains(&(index as u8, holder)));
         let mut previous_owners = supernode.slots[index].previous_owners.iter();
         previous_owners.any(|holder| !is_away(*holder) && !self.is_superseded(supernode, index, *holder))
-            && !self.is_parked(supernode, index)
     }
 
     /// Whether a slot's owner is in a node that lacks a previous owner of that slot, and has yet to make up for it.
@@ -394,10 +402,7 @@ impl HealthView {
     pub(super) fn may_lack_fragments(&self, supernode: &Supernode, index: usize) -> bool {
         let slot = &supernode.slots[index];
         let is_superseded = |holder: &Holder| self.is_superseded(supernode, index, *holder);
-        let holders_work = slot.holders().all(|holder| self.disk(holder).is_some());
-        self.is_behind(slot)
-            && (slot.previous_owners.is_empty() || !slot.previous_owners.iter().all(is_superseded))
-            && !(holders_work && self.is_parked(supernode, index))
+        self.is_behind(slot) && (slot.previous_owners.is_empty() || !slot.previous_owners.iter().all(is_superseded))
     }
 
     /// Whether the slot's owner is down, or may lack some of its fragments.

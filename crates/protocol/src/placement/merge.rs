@@ -23,6 +23,8 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
 
     let mut map = Map::clone(live.first()?);
     map.lineage.confirmed = confirmed;
+    // Disks remember the pass in which they have checked a file, in whichever branch, and would skip another of that number.
+    map.scrub.pass = tips.iter().map(|tip| tip.scrub.pass).max()?;
     map.supernodes.clear();
     let mut candidates: Vec<_> =
         live.iter().flat_map(|tip| tip.supernodes.values().map(move |it| (*tip, it))).collect();

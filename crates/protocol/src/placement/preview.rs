@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Planned, Preview};
 
-use super::{HealthView, Layout, Refusal, admit, drain, plan, succession::split};
+use super::{HealthView, Layout, Refusal, admit, balance::plan_by_shares, drain, plan, succession::split};
 use crate::{
-    map::{DiskId, Holder, Map, NodeId, NodeInfo},
+    map::{DiskId, Holder, Map, NodeId, NodeInfo, Slot},
     report::{DiskReport, NodeReport},
 };
 
@@ -30,6 +30,15 @@ pub fn preview(
     for name in drained {
         drain(&mut after, name)?;
     }
+    // By the time that anything has moved, the homes that are up will have their slots back.
+    after.sidelined.clear();
+    for prefix in map.supernodes.keys() {
+        for slot in after.supernodes.get_mut(prefix).into_iter().flat_map(|supernode| &mut supernode.slots) {
+            if let Some((home, mount)) = slot.absent_owner.and_then(|home| Some((home, now.mount(home)?))) {
+                *slot = Slot::new(home, Some(mount));
+            }
+        }
+    }
     let health_view = HealthView::new(&after, &all);
     // Only the first plan knows how full the disks are.
     let without_room = plan(&after, &health_view).stranded_slots;
@@ -43,7 +52,7 @@ pub fn preview(
             let bytes = slot_bytes as f64 * descendant.prefix.share() / parent.prefix.share();
             for (old, new) in parent.slots.iter().zip(&descendant.slots) {
                 *used.entry(new.owner).or_default() += bytes;
-                if old.owner != new.owner {
+                if old.home() != new.home() {
                     planned.moves += 1;
                     planned.bytes = planned.bytes.saturating_add(bytes as u64);
                 }
@@ -76,7 +85,7 @@ fn hypothetical_nodes(reports: &BTreeMap<NodeId, NodeReport>, count: u32) -> imp
 /// Carries out the balancer's plans on the map alone, as if there were no data.
 pub(super) fn settle_at_once(map: &mut Map, health_view: &HealthView) {
     loop {
-        let plan = plan(map, health_view);
+        let plan = plan_by_shares(map, health_view);
         if plan.is_empty() {
             return;
         }
@@ -85,7 +94,7 @@ pub(super) fn settle_at_once(map: &mut Map, health_view: &HealthView) {
         for step in &plan.moves {
             _ = map.supernodes.entry(step.prefix).and_modify(|supernode| {
                 let slot = &mut supernode.slots[usize::from(step.slot)];
-                (slot.owner, slot.mount) = (step.to, health_view.mount(step.to));
+                *slot = Slot::new(step.to, health_view.mount(step.to));
             });
         }
         for (&prefix, &leader) in &plan.leaders {

@@ -44,7 +44,7 @@ fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -
     } else if status.coordinator.is_none() && needs_new_map {
         Some(Obstacle::Coordinator)
     } else {
-        None
+        plan.obstacle.filter(|_| plan.is_empty())
     }
 }
 
@@ -52,7 +52,7 @@ fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -
 fn waits_for_absent_owner(map: &Map, health_view: &HealthView, supernode: &Supernode, index: usize) -> bool {
     let slot = &supernode.slots[index];
     // An owner that has just died becomes the absent owner as soon as it has a stand-in.
-    let absent_owner = slot.absent_owner.unwrap_or(slot.owner);
+    let absent_owner = slot.home();
     let survey = health_view.survey(supernode);
     let is_unreached = survey.is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)));
     let cannot_return = health_view.disk(absent_owner).is_none_or(|disk| disk.full && slot.absent_owner.is_some());

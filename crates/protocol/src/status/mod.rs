@@ -5,6 +5,7 @@
 
 mod bulletin;
 mod forecast;
+mod room;
 mod safety;
 
 use std::{
@@ -24,7 +25,7 @@ use crate::{
     clock::ClockReading,
     detector::timeouts::STALLED,
     map::{Holder, Map, Membership, NodeId, Supernode},
-    placement::{HealthView, plan, stopped_supernode},
+    placement::{HealthView, SlotState, plan, stopped_supernode},
     report::{Condition, Contents, DiskReport, NodeReport, Survey},
 };
 
@@ -60,10 +61,12 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty() && !chain.owes_steps)
         && supernodes.iter().all(|supernode| supernode.level.is_none_or(|level| level >= map.level))
         && !has_failed_reads
+        && !plan.is_overcrowded
         && plan.is_empty();
     let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
     let is_unreported = |one: &&Supernode| health_view.contents(one).is_none() || health_view.survey(one).is_none();
-    let (margins, writable) = (margins(map, &health_view), supernodes.iter().all(|supernode| supernode.writable));
+    let (margins, writable) =
+        (margins(map, &health_view, &reports), supernodes.iter().all(|supernode| supernode.writable));
     let coordinator = coordinator(&reports).filter(|_| ungoverned.is_none());
     let mut status = Status {
         health,
@@ -181,13 +184,10 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
     let name = |holder: Holder| map.nodes.get(&holder.node).map(|member| member.info.name.clone()).unwrap_or_default();
     let slots = &supernode.slots;
     let serving = slots.iter().all(|slot| health_view.serves(slot));
-    let survey = health_view.survey(supernode);
-    let moving = |index: &usize| {
-        let is_done = |holder: &Holder| health_view.is_superseded(supernode, *index, *holder);
-        match &slots[*index].previous_owners[..] {
-            [] => survey.is_some_and(|survey| !survey.caught_up[*index]),
-            previous_owners => !previous_owners.iter().all(is_done) && !health_view.is_parked(supernode, *index),
-        }
+    let moving = |index: &usize| match health_view.slot_state(supernode, *index) {
+        SlotState::Whole => false,
+        SlotState::Moving | SlotState::Short => true,
+        SlotState::Unknown => health_view.survey(supernode).is_some(),
     };
     let contents = contents(supernode, health_view);
     SupernodeStatus {

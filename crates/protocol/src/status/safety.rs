@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Health, Margin};
 
-use super::{bulletin::peers_up, takes_writes, total};
+use super::{bulletin::peers_up, room::Room, total};
 use crate::{
     QUORUM, SLOTS,
     id_map::IdMap,
-    map::{Holder, Map, Membership, NodeId, NodeInfo, Slot, Supernode},
-    placement::{HealthView, Keepers},
-    report::{DiskReport, PossibleLoss, Spread, Survey},
+    map::{Holder, Map, NodeId, NodeInfo, Supernode},
+    placement::{HealthView, Keepers, SlotState},
+    report::{NodeReport, PossibleLoss, Spread, Survey},
 };
 
 pub fn health(map: &Map, supernode: &Supernode, health_view: &HealthView) -> Health {
@@ -28,21 +28,17 @@ pub fn health(map: &Map, supernode: &Supernode, health_view: &HealthView) -> Hea
     }
 }
 
-/// A planned move is no repair: the slot's previous owner has whatever its owner lacks.
+/// A planned move is no repair, and nor is the moment in which its new term has not heard from every peer.
 fn needs_no_repair(map: &Map, supernode: &Supernode, health_view: &HealthView) -> bool {
-    let is_moving = |slot: &Slot| slot.absent_owner.is_none() && health_view.source_of(slot).is_some();
-    let has_moves = supernode.slots.iter().any(is_moving);
+    let has_moves = supernode.slots.iter().any(|slot| health_view.is_being_moved(slot));
+    let is_sound = |index: usize| match health_view.slot_state(supernode, index) {
+        SlotState::Whole | SlotState::Moving => true,
+        SlotState::Unknown => has_moves,
+        SlotState::Short => false,
+    };
     match health_view.survey(supernode) {
         // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
-        Some(survey) => {
-            // A term's first survey may begin before its last peers have joined.
-            let is_late = |index, slot| has_moves && survey.unjoined.contains(&index) && !health_view.is_behind(slot);
-            let is_parked = |index: u8| health_view.is_parked(supernode, index.into());
-            let is_whole = |(index, slot)| {
-                survey.caught_up[usize::from(index)] || is_moving(slot) || is_late(index, slot) || is_parked(index)
-            };
-            !survey.check_pending && survey.lost_blocks == 0 && (0u8..).zip(&supernode.slots).all(is_whole)
-        }
+        Some(survey) => !survey.check_pending && survey.lost_blocks == 0 && (0..SLOTS).all(is_sound),
         None => has_moves && !map.loss_suspected && map.failed_reads.is_empty(),
     }
 }
@@ -82,13 +78,13 @@ fn has_shrunk(supernode: &Supernode, survey: &Survey, health_view: &HealthView) 
 pub struct Margins {
     /// With every block still readable.
     pub reads: Margin,
-    /// With every supernode taking writes again after a failover, if it does now.
+    /// With every supernode taking writes again after a failover, and after the repair, if it does now.
     pub writes: Margin,
     /// Some block may be unreadable, though none is known to be lost.
     pub are_unknown: bool,
 }
 
-pub fn margins(map: &Map, health_view: &HealthView) -> Margins {
+pub fn margins(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId, &NodeReport>) -> Margins {
     let all = || map.supernodes.values();
     if all().any(|it| health_view.survey(it).is_some_and(|survey| survey.lost_blocks > 0)) {
         return Margins::default();
@@ -99,14 +95,7 @@ pub fn margins(map: &Map, health_view: &HealthView) -> Margins {
         return Margins { are_unknown: true, ..Margins::default() };
     }
     let holdings: Vec<_> = all().flat_map(|supernode| health_view.holdings(supernode)).collect();
-    // A write needs 12 nodes, and any node that has room can stand in.
-    let is_fit = |(holder, disk): &(Holder, &DiskReport)| {
-        takes_writes(disk)
-            && !health_view.unresponsive.contains(holder)
-            && map.nodes.get(&holder.node).is_some_and(|member| member.membership == Membership::Active)
-    };
-    let fit = BTreeSet::from_iter(health_view.working_disks().filter(is_fit).map(|(holder, _)| holder.node));
-    let fit = Vec::from_iter(fit.into_iter().map(|node| [node; 2]));
+    let room = Room::of(map, health_view, reports);
     let among = |domain: fn(&NodeInfo) -> &String| {
         // Each domain goes by the id of its first node, since names are slow to compare.
         let (mut firsts, mut domains) = (BTreeMap::new(), IdMap::default());
@@ -116,8 +105,7 @@ pub fn margins(map: &Map, health_view: &HealthView) -> Margins {
         // Only nine peers can end a term, whatever the parity.
         let each = holdings.iter().map(|it| losable(&it.slots, &domains, [it.needed, QUORUM]));
         let [reads, failovers] = each.reduce(|[a, b], [c, d]| [a.min(c), b.min(d)]).unwrap_or_default();
-        let [stand_ins] = losable(&fit, &domains, [SLOTS]);
-        [reads, failovers.min(stand_ins)]
+        [reads, room.losable(&domains, failovers)]
     };
     let [nodes, hosts, racks] = [among(|info| &info.name), among(|info| &info.host), among(|info| &info.rack)];
     let [reads, writes] = [0, 1].map(|at| Margin { nodes: nodes[at], hosts: hosts[at], racks: racks[at] });

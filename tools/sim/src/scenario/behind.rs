@@ -191,6 +191,14 @@ impl SimGrid {
         self.ask(node, &Fence { holder, prefix, term }).expect("the owner can be fenced");
     }
 
+    /// Checks on the disks that each block of each live backup has good fragments on so many nodes that the map names.
+    #[track_caller]
+    pub fn assert_fragments_on(&self, nodes: usize) {
+        let (grid, transcript) = (self.grid(), &self.grid().transcript);
+        let blocks = transcript.reachable_from(&transcript.certainly_live());
+        self.run(async { inspector::check_fragments(grid, &blocks, gridvault_protocol::SLOTS - nodes) });
+    }
+
     /// Lets `time` pass, and checks all along that the disks hold 12 fragments of each block of each live backup.
     #[track_caller]
     pub fn watch_fragments(&self, time: Duration) {

@@ -18,6 +18,8 @@ fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends
         roots.push(root);
     }
     grid.destroy(&nodes[..3]);
+    // Full disks have stand-ins, and only a leader can show what those hold.
+    grid.wait_for_status(|status| status.unreported_supernodes == 0 && status.nodes_up() == 15);
     grid.forget(&nodes[..3]);
     grid.wait(2 * MINUTE);
     let used = nodes[3..]
@@ -26,7 +28,7 @@ fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends
         .max()
         .unwrap();
     assert!(used <= CAPACITY * 31 / 32, "{used} bytes");
-    (0..4).for_each(|_| grid.add_node());
+    (0..5).for_each(|_| grid.add_node());
     grid.wait_until_healthy();
     roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
 }

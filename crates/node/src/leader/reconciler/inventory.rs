@@ -10,14 +10,15 @@ use std::{
 use futures::future::join_all;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    health::Event,
-    map::Supernode,
+    health::{Event, Surveyed},
+    maintenance::Urgency,
+    map::{Map, Slot, Supernode},
     state::State,
     survey::{Finding, Holdings, Inventory, compare, compare_blocks, summarize},
 };
 use gridvault_wire::{
     Fault,
-    peer::{Shard, TakeInventory},
+    peer::{CopyFragments, FragmentSpan, Reach, ReadFragments, Shard, TakeInventory},
 };
 
 use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause, tells_of_harm};
@@ -25,6 +26,9 @@ use super::{INVENTORY_PAUSE, Reconciler, healthy_pause, least_pause, tells_of_ha
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A previous owner has this long while commits wait. A ping would not tell, since a starved node is quick now and then.
 const BRIEFLY: Duration = Duration::from_millis(300);
+/// So much of a file takes several packets on any network.
+const TEST_BYTES: u32 = 32 << 10;
+const MOST_TESTED_FILES: usize = 32;
 /// Before any block is called lost, holders that are late but alive are asked again, and given this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -103,6 +107,36 @@ impl Reconciler {
             self.reach.handle(Event::InventoryDated(version));
         }
         Some(findings)
+    }
+
+    /// The slots whose absent homes have listed their files, and yet have not sent a piece of them. An inventory is small,
+    /// and gets through a link that passes no fragment.
+    pub(super) async fn unreadable_homes(
+        &self,
+        map: &Map,
+        Surveyed { supernode, holdings, .. }: Surveyed<'_>,
+    ) -> Vec<u8> {
+        // Commits wait for a term's first surveys, so those test nobody, and do not count on a sidelined home.
+        let is_hurried = self.last_survey().is_none_or(|survey| survey.undecided);
+        let test = async |(slot, (named, holdings)): (u8, (&Slot, &Holdings))| {
+            let home = named.absent_owner?;
+            let (_, inventory) = holdings.previous_owners.iter().find(|(holder, _)| *holder == home)?;
+            if is_hurried {
+                return map.sidelined.contains_key(&home).then_some(slot);
+            }
+            let (prefix, parity, mut left) = (supernode.prefix, Default::default(), TEST_BYTES);
+            let spans = inventory.containers.iter().map_while(|(&container, file)| {
+                let length = (left > 0).then_some(file.length.min(left))?;
+                left -= length;
+                Some(FragmentSpan { prefix, container, slot, offset: 0, length, parity })
+            });
+            let spans = Vec::from_iter(spans.take(MOST_TESTED_FILES));
+            let read = ReadFragments { holder: home, spans, reach: Reach::Exact, waited: Duration::ZERO, token: None };
+            let timeout = self.coordinators.stretched(INVENTORY_TIMEOUT);
+            let reply = self.rpc.ask(home.node, &CopyFragments(read, Urgency::Awaited), timeout).await;
+            reply.is_err().then_some(slot)
+        };
+        join_all((0..).zip(supernode.slots.iter().zip(holdings)).map(test)).await.into_iter().flatten().collect()
     }
 
     /// Puts the inventories of `shards` into `holdings`, and leaves in `shards` those that did not answer. Returns

@@ -34,7 +34,7 @@ use gridvault_protocol::{
     maintenance::{Conversion, Lull, MaintenanceTask, TaskPlanner, striped_containers},
     manifest::ContainerId,
     map::{Map, Position, Supernode},
-    release::{HeldFile, redundant, to_take_over},
+    release::{HeldFile, passed_on, redundant, to_take_over},
     report::Survey,
     state::State,
     survey::{Finding, Holdings, NEARLY_FULL_PERCENT},
@@ -301,7 +301,9 @@ impl Reconciler {
         if !unswept && !tasks.rewriting {
             history.is_striping = self.add_stripings(&planner, &state, &mut history.striped, &mut tasks.list).await;
         }
+        let unreadable = self.unreadable_homes(map, surveyed).await;
         let mut survey = self.reach.read().summarize(surveyed, unconfirmed);
+        survey.unreached_absent_owners.extend(unreadable);
         *self.to_take_over.lock() = if survey.lost_blocks > 0 { to_take_over(surveyed) } else { BTreeSet::new() };
         let is_sure =
             !survey.superseded.is_empty() && suspects.is_empty() && self.reach.read().has_examined_all_losses(surveyed);
@@ -310,6 +312,7 @@ impl Reconciler {
                 redundant(surveyed, &survey.superseded, &self.reach.read().taken_over()),
                 state.index.damaged().count(),
             ),
+            false if suspects.is_empty() && !map.loss_suspected => (passed_on(surveyed), 0),
             false => Default::default(),
         };
         survey.awaits_checkpoint = wants_checkpoint && !self.has_checkpointed.load(Relaxed);

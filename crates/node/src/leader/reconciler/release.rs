@@ -170,9 +170,12 @@ impl Reconciler {
             let previous_owner =
                 slot.previous_owners.iter().find(|(holder, _)| *holder == shard.holder).map(|(_, inventory)| inventory);
             let inventory = if shard.is_owners(supernode) { slot.answering() } else { previous_owner };
-            // A sidelined disk stays a holder for hours, so an erasure waits for it as for an owner.
-            let is_erasing =
-                |map: Arc<Map>| map.is_erasing() && !map.loss_suspected && map.sidelined.contains_key(&shard.holder);
+            // A home that is only slow or full is up, so an erasure waits for it as for an owner.
+            let is_home = supernode.slots[usize::from(shard.slot)].absent_owner == Some(shard.holder);
+            let is_erasing = |map: Arc<Map>| {
+                let is_up = inventory.is_some() || map.sidelined.contains_key(&shard.holder);
+                map.is_erasing() && !map.loss_suspected && is_home && is_up
+            };
             let is_erasing = self.map.current().is_ok_and(is_erasing);
             let Some(inventory) = inventory else {
                 unswept |= is_erasing;

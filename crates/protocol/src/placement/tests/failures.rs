@@ -149,7 +149,7 @@ fn r13_a_disk_that_is_half_used_and_yet_nearly_full_relieves_none() {
     grid.compressed_bytes = 16 * TB / 2 * 9 / 12;
     grid.work();
     // The rest of each disk is kept free for copies of its metadata.
-    grid.up.values_mut().for_each(|report| report.disks[0].limit_bytes = TB * 6 / 10);
+    grid.up.values_mut().for_each(|report| report.disks[0].limit_bytes = TB * 54 / 100);
     grid.disk(NodeId(0)).full = true;
     grid.fail_over();
     assert_eq!(grid.moved, 0.0);
@@ -169,6 +169,10 @@ fn r13_a_slot_that_is_stuck_on_a_full_disk_goes_to_an_added_node_for_good() {
     grid.disk(owner.node).full = true;
     grid.add(alike(16..18));
     grid.fail_over();
+    grid.work();
+    let health_view = grid.health_view();
+    let planned_change = plan(&grid.map, &health_view).planned_changes(&grid.map, &health_view).remove(&prefix);
+    grid.end_terms([(prefix, Cause { planned_change, ..Cause::default() })]);
     let slot = &grid.first().slots[index];
     assert!(slot.owner.node >= NodeId(16) && slot.absent_owner.is_none() && slot.previous_owners.contains(&owner));
 }
@@ -567,5 +571,28 @@ fn a_last_batch_leaves_the_margin_unknown_if_too_few_disks_have_it_or_it_cannot_
         let survey = first_survey(&mut grid);
         (survey.undecided, survey.has_short_batch, survey.unconfirmed_blocks) = (true, is_short, unreadable_blocks);
         assert_eq!((grid.status().margin.nodes, grid.status().margin_unknown), (margin, margin == 0));
+    }
+}
+
+#[test]
+fn the_margin_of_writes_leaves_out_a_node_that_no_coordinator_reaches() {
+    let mut grid = Grid::new(alike(0..13));
+    assert_eq!(grid.status().write_margin.nodes, 1);
+    grid.up.get_mut(&NodeId(5)).unwrap().coordinator = None;
+    assert_eq!(grid.status().write_margin.nodes, 0);
+}
+
+#[test]
+fn the_margin_of_writes_counts_only_the_failures_whose_repair_has_room() {
+    for (percent_full, nodes, hosts) in [(40, 3, 1), (66, 3, 1), (72, 0, 0)] {
+        let on_a_host = |(number, mut node): (u64, NodeReport)| {
+            node.info.host = format!("h{}", number / 4);
+            node
+        };
+        let mut grid = Grid::new((0..).zip(alike(0..16)).map(on_a_host));
+        grid.compressed_bytes = 16 * TB * percent_full / 100 * 9 / 12;
+        grid.work();
+        let margin = grid.status().write_margin;
+        assert_eq!((margin.nodes, margin.hosts), (nodes, hosts), "at {percent_full}%");
     }
 }

@@ -283,7 +283,40 @@ fn no_leader_is_planned_for_a_sidelined_disk_that_has_its_slots() {
         leaders.iter().any(|(prefix, slot)| grid.map.supernodes[prefix].slots[usize::from(*slot)].owner == idle)
     };
     assert!(is_to_lead(&grid));
-    let sideline = Sideline { mount: Mount(0), since_ms: 0, back_through: Some(Prefix::ALL), is_starved: false };
+    let sideline =
+        Sideline { mount: Mount(0), since_ms: 0, back_through: Some(grid.first().prefix), is_starved: false };
     grid.map.sidelined.insert(idle, sideline);
     assert!(!is_to_lead(&grid));
+}
+
+#[test]
+fn a_preview_plans_as_if_a_sidelined_disk_had_its_slots_back() {
+    let mut grid = Grid::new(alike(0..13));
+    grid.compressed_bytes = 3 * TB;
+    let (slow, report) = (Holder { node: NodeId(3), disk: DiskId(3) }, grid.kill(NodeId(3)));
+    grid.fail_over();
+    grid.up.insert(slow.node, report);
+    grid.map.sidelined.insert(slow, Sideline { mount: Mount(0), since_ms: 0, back_through: None, is_starved: false });
+    grid.work();
+    for name in ["n3", "n4"] {
+        let preview = preview(&grid.map, &grid.up, 0, &[name.into()]).unwrap();
+        assert!(preview.stranded_slots == 0 && preview.planned.bytes > TB / 4, "{name}: {preview:?}");
+    }
+}
+
+#[test]
+fn r12_no_larger_server_gets_a_fourth_slot() {
+    let server = |host: u64, nodes: u64, size: u64| {
+        (0..nodes).map(move |number| {
+            let mut report = node(100 * host + number, 0, size * TB);
+            report.info.host = format!("h{host}");
+            report
+        })
+    };
+    for (nodes, added) in [(4, vec![(5, 4, 2)]), (4, vec![(5, 8, 4)]), (3, vec![(5, 9, 1), (6, 1, 4)])] {
+        let mut grid = Grid::new((1..=4).flat_map(|host| server(host, nodes, 1)));
+        grid.add(added.into_iter().flat_map(|(host, nodes, size)| server(host, nodes, size)));
+        grid.settle();
+        assert_eq!(grid.status().margin.hosts, 1);
+    }
 }

@@ -43,6 +43,14 @@ fn r8_a_branch_that_left_before_a_confirmed_generation_gives_no_term_to_a_merge(
 }
 
 #[test]
+fn r8_a_merge_takes_the_highest_scrub_pass_of_any_branch_even_a_dead_one() {
+    let (mut confirmed, mut dead) = (branch(2, [0, 1]), branch(9, [2, 3]));
+    confirmed.confirm();
+    (confirmed.scrub.pass, dead.scrub.pass) = (3, 7);
+    assert_eq!(merge(&[confirmed, dead].map(Arc::new), &[]).unwrap().scrub.pass, 7);
+}
+
+#[test]
 fn r8_a_lineage_is_bounded_and_keeps_the_generation_in_which_the_trouble_began() {
     let first = Grid::new(alike(0..12)).map;
     let mut map = first.clone();

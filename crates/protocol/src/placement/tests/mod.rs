@@ -5,6 +5,8 @@ mod failures;
 mod growth;
 mod homes;
 mod lineage;
+mod properties;
+mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,12 +78,18 @@ struct Grid {
     clusters: Vec<(Prefix, u64)>,
     /// The shares of all the slots that have changed owner.
     moved: f64,
+    /// Off where nodes fail so fast that previous owners must stand in for other slots.
+    checks_previous_owners: bool,
 }
 
 impl Grid {
     fn new(nodes: impl IntoIterator<Item = NodeReport>) -> Self {
+        Self::with(Settings::default(), nodes)
+    }
+
+    fn with(settings: Settings, nodes: impl IntoIterator<Item = NodeReport>) -> Self {
         let nodes: Vec<_> = nodes.into_iter().collect();
-        let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), Settings::default(), 0, &nodes).unwrap();
+        let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), settings, 0, &nodes).unwrap();
         let up = map.nodes.keys().copied().zip(nodes).collect();
         let mut grid = Self {
             map,
@@ -91,6 +99,7 @@ impl Grid {
             compressed_bytes: 0,
             clusters: Vec::new(),
             moved: 0.0,
+            checks_previous_owners: true,
         };
         grid.work();
         grid
@@ -139,7 +148,9 @@ impl Grid {
             for new in self.map.descendants(prefix) {
                 let moved = old.slots.iter().zip(&new.slots).filter(|(old, new)| old.owner != new.owner);
                 self.moved += moved.count() as f64 * new.prefix.share();
-                assert_no_node_holds_two_slots(&self.map, new);
+                if self.checks_previous_owners {
+                    assert_no_node_holds_two_slots(&self.map, new);
+                }
             }
         }
     }
@@ -189,7 +200,7 @@ impl Grid {
 
     fn release(&mut self, overdue: bool) {
         let health_view = self.health_view();
-        drop_previous_owners(&mut self.map, &health_view, |_, _| overdue);
+        drop_previous_owners(&mut self.map, &health_view, |_| overdue);
     }
 
     fn settle(&mut self) {
@@ -216,7 +227,7 @@ impl Grid {
     /// The load of the fullest disk, as a multiple of the mean.
     fn fullest(&self) -> f64 {
         let layout = Layout::new(&self.map, &self.health_view());
-        layout.disks.values().map(|disk| disk.load_with(0.0)).fold(0.0, f64::max) / layout.mean_load()
+        layout.disks.values().map(|disk| disk.load_with(0.0)).fold(0.0, f64::max) / layout.mean_load
     }
 }
 

@@ -3,28 +3,32 @@
 //! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that ends up lighter than the
 //! old disk was, or has the room that the old one lacks. Each move is a strict improvement, so plans converge and never undo one another.
 
+mod relief;
+
 use std::{
     cell::OnceCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
+use gridvault_api::Obstacle;
+
 use super::{
     HealthView, Layout, NEARLY_FULL, PlannedChange,
-    layout::{Disk, Vacancy, is_narrow, sort_key, tiebreak},
+    layout::{Disk, HEAVY, is_narrow, sort_key, tiebreak},
     splits,
-    succession::transfer_slot,
+    succession::move_slot,
+    vacancy::{Fit, Remnant},
 };
 use crate::{
     SLOTS,
-    map::{Holder, Map, Settings, Slot, Supernode},
+    map::{Holder, Map, Slot, Supernode},
     prefix::Prefix,
     report::{DiskReport, Survey},
 };
 
-/// Between these multiples of the mean load, a disk is left alone.
+/// Between this multiple of the mean load and [`HEAVY`], a disk is left alone.
 const LIGHT: f64 = 0.90;
-const HEAVY: f64 = 1.05;
 /// If moves cannot bring a disk below this multiple of the mean load, its widest supernode is split.
 const TOO_HEAVY: f64 = 1.095;
 /// A move must gain this fraction of its slot's weight. Weights that are measured are not exact, and a slot would
@@ -51,6 +55,12 @@ pub struct Plan {
     pub leaders: BTreeMap<Prefix, u8>,
     /// How many slots stay on draining nodes because no disk has room for them, nor is about to get any by a move.
     pub stranded_slots: usize,
+    /// Some host or rack has so many slots of a supernode that the grid could not lose it, though its members allow that.
+    pub is_overcrowded: bool,
+    /// What keeps the plan from undoing that, or from finding a home for a slot that has no room at its own.
+    pub obstacle: Option<Obstacle>,
+    /// The slots that move because they cannot be rebuilt where they are, and so do not wait until they are whole.
+    stuck: BTreeSet<(Prefix, u8)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +73,15 @@ pub struct Move {
 
 /// Plans all remaining rebalancing. A node that is briefly down changes nothing: its slots still count as its own.
 pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
+    plan_with(map, health_view, true)
+}
+
+/// Without the relief of full disks, which no map can show to be over.
+pub(super) fn plan_by_shares(map: &Map, health_view: &HealthView) -> Plan {
+    plan_with(map, health_view, false)
+}
+
+fn plan_with(map: &Map, health_view: &HealthView, relieves: bool) -> Plan {
     let mut planner = plan_what_must_move(map, health_view);
     let needed = planner.plan.moves.len();
     planner.level();
@@ -74,7 +93,10 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
     if map.supernodes.values().any(|it| is_narrow(map, it.prefix) && health_view.contents(it).is_none()) {
         planner.plan.unsure_moves = planner.plan.moves.len() - needed;
     }
-    planner.relieve_full_disks();
+    planner.note_overcrowding(map);
+    if relieves {
+        planner.relieve_full_disks(map);
+    }
     planner.split_the_large(map);
     planner.split_for_more_slots(map);
     planner.split_the_coarse(map);
@@ -109,6 +131,7 @@ fn plan_what_must_move<'a>(map: &Map, health_view: &'a HealthView) -> Planner<'a
             }
         }
     }
+    supernodes.iter().for_each(|supernode| planner.move_stuck_slots(supernode));
     supernodes.into_iter().for_each(|supernode| planner.drain_and_spread(supernode));
     planner
 }
@@ -152,19 +175,26 @@ impl Plan {
         }
         let mut arriving = BTreeMap::<Holder, usize>::new();
         for supernode in map.supernodes.values() {
-            for index in (0..SLOTS).filter(|index| health_view.is_moving(supernode, *index)) {
+            let is_at_home = |index: &usize| supernode.slots[*index].absent_owner.is_none();
+            for index in (0..SLOTS).filter(is_at_home).filter(|index| health_view.is_moving(supernode, *index)) {
                 *arriving.entry(supernode.slots[index].owner).or_default() += 1;
             }
         }
         let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
         let sure_moves = self.moves.iter().take(self.moves.len().saturating_sub(self.unsure_moves));
         for step in sure_moves.filter(|step| !planned_changes.contains_key(&step.prefix)) {
+            if self.stuck.contains(&(step.prefix, step.slot)) {
+                moves.entry(step.prefix).or_insert_with(|| vec![(step.slot, step.to)]);
+                continue;
+            }
             let Some(supernode) = whole(&step.prefix) else { continue };
             // A slot that moved with inherited containers would take its sibling's fragments along.
             let is_rewritten = health_view
                 .contents(supernode)
                 .is_some_and(|it| it.inherited_bytes == 0 || !health_view.is_splitting(supernode));
-            let is_moving = |index: &usize| health_view.is_moving(supernode, *index);
+            let is_moving = |index: &usize| {
+                supernode.slots[*index].absent_owner.is_none() && health_view.is_moving(supernode, *index)
+            };
             let moving = (0..SLOTS).filter(is_moving).count() + moves.get(&step.prefix).map_or(0, Vec::len);
             let arriving = arriving.entry(step.to).or_default();
             if is_rewritten
@@ -197,7 +227,8 @@ fn is_whole(map: &Map, supernode: &Supernode, health_view: &HealthView) -> bool 
             && survey.unheard.iter().all(|(_, holder)| health_view.disk(*holder).is_none())
             && in_reach.all(|spread| health_view.holding(spread).count() == SLOTS)
     };
-    let is_at_rest = |at: usize| supernode.slots[at].absent_owner.is_none() || health_view.is_parked(supernode, at);
+    let is_at_rest =
+        |at: usize| supernode.slots[at].absent_owner.is_none() || health_view.lacks_only_room(&supernode.slots[at]);
     health_view.is_open(supernode)
         && health_view.all_serve(&supernode.slots)
         && (0..SLOTS).all(is_at_rest)
@@ -239,21 +270,38 @@ impl Planner<'_> {
 
     /// Counts the slots that the plan leaves on draining nodes for lack of room, and not for a reason that passes.
     fn stranded_slots(&self) -> usize {
-        let is_stranded = |supernode: &Supernode| {
-            let is_free = |node| supernode.slots.iter().all(|slot| slot.owner.node != node);
-            let mut disks = self.layout.counted().filter(|(holder, _)| is_free(holder.node)).peekable();
+        let is_stranded = |supernode: &Supernode, index: usize| {
+            let vacancy = self.layout.vacancy(supernode, index, self.health_view).with_remnants(Remnant::Needed);
+            let others = self.layout.counted().filter(|(holder, _)| holder.node != supernode.slots[index].owner.node);
+            let mut disks = others.filter(|(holder, _)| vacancy.admit(holder.node).is_some()).peekable();
             let footprint = self.health_view.slot_footprint(supernode.prefix);
             disks.peek().is_some() && disks.all(|(_, disk)| !disk.has_room_for(footprint))
         };
-        let slots = self.supernodes.values().flat_map(|it| it.slots.iter().map(move |slot| (it, slot)));
-        slots.filter(|(supernode, slot)| self.layout.is_draining(slot.owner) && is_stranded(supernode)).count()
+        let slots = self.supernodes.values().flat_map(|it| (0..SLOTS).map(move |index| (it, index)));
+        slots.filter(|&(it, index)| self.layout.is_draining(it.slots[index].owner) && is_stranded(it, index)).count()
+    }
+
+    fn note_overcrowding(&mut self, map: &Map) {
+        let places = &self.layout.places;
+        let excess = |it: &Supernode, limits| places.excess_over(limits, it);
+        let crowded = Vec::from_iter(map.supernodes.values().filter(|it| excess(it, places.limits_of_members) > 0));
+        let is_stuck = |it: &&Supernode| it.slots.iter().all(|slot| slot.previous_owners.is_empty());
+        self.plan.is_overcrowded = !crowded.is_empty();
+        if self.plan.is_overcrowded && self.plan.moves.is_empty() && crowded.iter().all(is_stuck) {
+            let all_count =
+                map.nodes.keys().filter(|it| map.is_active(**it)).count() == self.layout.counted_nodes().len();
+            let is_possible = crowded.iter().any(|it| excess(it, places.limits) > 0);
+            self.plan.obstacle = Some(if is_possible && all_count { Obstacle::Room } else { Obstacle::Nodes });
+        }
     }
 
     fn shift(&mut self, prefix: Prefix, index: usize, to: Holder) {
         let Some(supernode) = self.supernodes.get_mut(&prefix) else { return };
-        let from = supernode.slots[index].owner;
+        let from = supernode.slots[index].home();
         self.layout.remove(supernode, self.health_view);
-        transfer_slot(&mut supernode.slots[index], to);
+        move_slot(&mut supernode.slots[index], to);
+        // No survey says anything of the new owner.
+        supernode.slots[index].mount = None;
         self.layout.add(supernode, self.health_view);
         self.movable.entry(from).or_default().retain(|assignment| *assignment != (prefix, index));
         self.plan.moves.push(Move { prefix, slot: index as u8, from, to });
@@ -262,28 +310,33 @@ impl Planner<'_> {
     /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
     fn drain_and_spread(&mut self, supernode: &Supernode) {
         // A stand-in is temporary, so crowding that it causes is no reason to move other slots.
-        let crowded =
-            supernode.slots.iter().all(|slot| slot.absent_owner.is_none()) && self.layout.is_crowded(supernode);
+        let crowded = supernode.slots.iter().all(|slot| slot.absent_owner.is_none())
+            && self.layout.places.is_over_quota(supernode);
         let slots = supernode.slots.iter().enumerate();
         let mut suspects: Vec<_> = slots
             .filter(|(_, slot)| (crowded || self.layout.is_draining(slot.owner)) && is_movable(slot, self.health_view))
-            .map(|(index, slot)| (self.layout.disks[&slot.owner], index, slot.owner.node))
+            .filter(|(index, _)| !self.plan.stuck.contains(&(supernode.prefix, *index as u8)))
+            .map(|(index, slot)| (self.layout.disks[&slot.owner], index))
             .collect();
         suspects.sort_by_key(|(disk, ..)| Reverse((disk.draining, sort_key(disk.load_with(0.0)))));
 
         let prefix = supernode.prefix;
-        for (disk, index, node) in suspects {
-            let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
-            let crowding = self.layout.crowding(&vacancy, node);
-            if !disk.draining && crowding == [0, 0] {
-                continue;
-            }
-            let choose = |vacancy: &Vacancy| {
-                self.layout.choose(vacancy, prefix, |to, disk| self.can_take(to, disk, prefix).then_some(()))
+        let (weight, footprint) = (self.layout.weight(prefix), self.health_view.slot_footprint(prefix));
+        for (from, index) in suspects {
+            let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index, self.health_view);
+            let Some(present) = vacancy.present.filter(|it| from.draining || it.crowding != [0, 0]) else { continue };
+            let is_needed = from.draining || present.excess.of_owners != [0, 0];
+            let vacancy = vacancy.with_remnants(if is_needed { Remnant::Superseded } else { Remnant::None });
+            let rank = |to: Holder, disk: &Disk| {
+                let has_room = is_needed || !self.layout.is_strained(disk, weight, footprint);
+                (has_room && self.can_take(to, disk, prefix)).then_some(((), ()))
             };
-            let last_resort = || choose(&self.layout.last_vacancy(&self.supernodes[&prefix], index, self.health_view));
-            let to = choose(&vacancy).or_else(|| disk.draining.then(last_resort)?);
-            if let Some(to) = to.filter(|to| disk.draining || self.layout.crowding(&vacancy, to.node) < crowding) {
+            let helps = |fit: Fit| {
+                from.draining || if is_needed { fit.excess < present.excess } else { fit.crowding < present.crowding }
+            };
+            if let Some(to) =
+                vacancy.choose(self.health_view, rank).filter(|to| vacancy.admit(to.node).is_some_and(helps))
+            {
                 self.shift(prefix, index, to);
             }
         }
@@ -297,7 +350,7 @@ impl Planner<'_> {
         let place = |layout: &Layout, holder: Holder| (sort_key(layout.disks[&holder].load_with(0.0)), holder);
         let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
         let by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
-        let mean = self.layout.mean_load();
+        let mean = self.layout.mean_load;
         let (mut givers, mut takers) = (by_load.clone(), by_load);
         // A disk that can give nothing away is dropped for good. It is the heaviest, so it would receive nothing
         // either.
@@ -315,6 +368,7 @@ impl Planner<'_> {
     /// Picks a slot to move off `from`, and the lightest disk in `lighter` that is a better place for it.
     fn best_move(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
         let load = self.layout.disks[&from].load_with(0.0);
+        let is_strained = self.layout.is_strained(&self.layout.disks[&from], 0.0, 0);
         let movable = self.movable.get(&from)?;
         let finest = movable.iter().map(|(prefix, _)| self.layout.weight(*prefix)).reduce(f64::min)?;
         let mut targets = lighter
@@ -349,9 +403,15 @@ impl Planner<'_> {
                 if !helps || best.is_some_and(|(best, _)| best <= rank) {
                     continue;
                 }
-                let vacancy = vacancy.get_or_init(|| self.layout.vacancy(supernode, *index));
-                if vacancy.admits(to.node)
-                    && self.layout.crowding(vacancy, to.node) <= self.layout.crowding(vacancy, from.node)
+                // A strained disk gives slots away beyond the quotas, so one that got them back would do so for ever.
+                let footprint = self.health_view.slot_footprint(prefix);
+                if !is_strained && self.layout.is_strained(disk, self.layout.weight(prefix), footprint) {
+                    continue;
+                }
+                let vacancy = vacancy.get_or_init(|| self.layout.vacancy(supernode, *index, self.health_view));
+                let is_spread = |fit: Fit| vacancy.present.is_some_and(|present| fit.crowding <= present.crowding);
+                let has_more_room = is_strained && load_after <= HEAVY * mean;
+                if vacancy.admit(to.node).is_some_and(|fit| is_spread(fit) || has_more_room)
                     && self.can_take(to, disk, prefix)
                 {
                     best = Some((rank, (prefix, *index, to)));
@@ -359,29 +419,6 @@ impl Planner<'_> {
             }
             best.map(|(_, best_move)| best_move)
         })
-    }
-
-    /// A full disk stops all backups, and may be full at a load that others bear: slots differ in size, and so does what
-    /// disks set aside. It gives away its smallest slot that another disk has room for, and has none to take that back.
-    fn relieve_full_disks(&mut self) {
-        if !self.plan.is_empty() || self.layout.is_rebalancing {
-            return;
-        }
-        let is_full = |holder: &Holder| self.health_view.disk(*holder).is_some_and(|disk| disk.full);
-        for from in Vec::from_iter(self.movable.keys().copied().filter(is_full)) {
-            let mut slots = self.movable[&from].clone();
-            slots.sort_by_key(|(prefix, _)| self.health_view.slot_footprint(*prefix));
-            let choice = slots.into_iter().find_map(|(prefix, index)| {
-                let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
-                let fits = |to: Holder, disk: &Disk| {
-                    let is_spread =
-                        self.layout.crowding(&vacancy, to.node) <= self.layout.crowding(&vacancy, from.node);
-                    (is_spread && self.can_take(to, disk, prefix)).then_some(())
-                };
-                Some((prefix, index, self.layout.choose(&vacancy, prefix, fits)?))
-            });
-            choice.into_iter().for_each(|(prefix, index, to)| self.shift(prefix, index, to));
-        }
     }
 
     /// Splits the supernodes that are too large. Metadata counts too, or a supernode of tiny blocks, pointer blocks or
@@ -432,7 +469,7 @@ impl Planner<'_> {
         let all_trusted = self.layout.counted().all(|(holder, _)| self.health_view.is_trusted(*holder));
         let too_many = 2 * map.settings.supernodes_for(self.layout.counted().count());
         if self.plan.splits.is_empty() && all_trusted && map.supernodes.len() < too_many {
-            let mean = self.layout.mean_load();
+            let mean = self.layout.mean_load;
             for (holder, disk) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
                 let movable = self.movable.get(holder).into_iter().flatten();
                 let widest = movable.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
@@ -443,24 +480,6 @@ impl Planner<'_> {
                     helps.filter(|prefix| self.has_room_to_rewrite(*prefix) && !self.would_waste_scarce_room(*prefix));
                 self.plan.splits.extend(fits);
             }
-        }
-    }
-
-    /// A full disk stops all backups, and with few slots a node it may have none that another disk could take to
-    /// advantage. Its supernodes are then split, up to twice the number that the setting asks for, and no further than
-    /// the default would.
-    fn split_for_full_disks(&mut self, map: &Map) {
-        let nodes = self.layout.counted_nodes().len();
-        let enough = Settings::default().supernodes_for(nodes).min(2 * map.settings.supernodes_for(nodes));
-        let is_at_rest = self.plan.is_empty() && !self.layout.is_rebalancing;
-        if !is_at_rest || map.supernodes.len() >= enough {
-            return;
-        }
-        let mean = self.layout.mean_load();
-        for (holder, _) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > HEAVY * mean) {
-            let movable = self.movable.get(holder).filter(|_| self.health_view.disk(*holder).is_some_and(|it| it.full));
-            let widest = movable.into_iter().flatten().map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
-            self.plan.splits.extend(widest.filter(|prefix| !self.would_waste_scarce_room(*prefix)));
         }
     }
 
