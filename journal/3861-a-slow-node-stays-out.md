@@ -1,5 +1,7 @@
 # A slow node stays out
 
+> Parking and the fixed hour were replaced in [5001](5001-a-slow-disk-is-an-absent-home.md).
+
 **Problem.** Two starved nodes of 48 took the night's rate to 10 to 26 of 59 MB/s. They ended two to five times as many terms as
 they had slots, and the grid never settled ([3550](3550-a-night-on-emulated-hard-disks.md)). Without slots such a node is quick
 enough to pass every test, and no probation lasted over 64 s ([2560](bugs/2560-a-saturated-grid-and-a-starved-machine.md)).

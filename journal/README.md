@@ -421,3 +421,5 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5403 [A domain states whose copy it is](5403-a-domain-states-whose-copy-it-is.md)
 - 5500 [An archive for PostgreSQL that answers on evidence](5500-an-archive-that-answers-on-evidence.md)
 - 5206 [Guards that need no memory](5206-guards-that-need-no-memory.md)
+- 5000 [One home for each slot, and one function that admits its owner](5000-one-home-and-one-admission.md)
+- 5001 [A slow disk is an absent home](5001-a-slow-disk-is-an-absent-home.md)
