@@ -17,7 +17,7 @@ class RollingBack(Feature):
     def directory(self, rng: random.Random, _: int) -> None:
         if names := self.workload.mine("dirs/"):
             (key, version), path = rng.choice(names), f"{self.grid.folder}/rolled-back"
-            self.run(rng, "restore", key, version, path, "--delete")
+            self.run(rng, "restore", key, version, path, "--delete", "--allow-unrelated")
 
     def stream(self, rng: random.Random, _: int) -> None:
         if names := self.workload.mine(("nights/", "fresh/")):

@@ -261,10 +261,11 @@ impl Backup<'_> {
             Ok((
                 Trust::new(&path, &scanned, earlier_trust.as_ref())?,
                 watched("", || steps_to_mount_point(&top)),
+                watched("", || path.canonicalize()).unwrap_or(path),
                 scanned,
             ))
         };
-        let (trust, above, mut scanned) = blocking(look).await?;
+        let (trust, above, path, mut scanned) = blocking(look).await?;
         let mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
@@ -286,6 +287,7 @@ impl Backup<'_> {
         let ((sender, pieces), top, options) = (pieces::channel(), self.top.clone(), self.options.clone());
         let source = Source {
             top,
+            path,
             options,
             sender,
             totals: Totals::default(),

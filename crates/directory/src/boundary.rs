@@ -23,7 +23,7 @@ pub(crate) struct Glimpse(pub Statx);
 
 impl Glimpse {
     /// `None` if `name` is no directory. An empty name is `directory` itself.
-    pub fn of(directory: &OwnedFd, name: &OsStr) -> io::Result<Option<Self>> {
+    pub fn of(directory: impl AsFd, name: &OsStr) -> io::Result<Option<Self>> {
         let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let about = statx(directory, name, flags, StatxFlags::BASIC_STATS | StatxFlags::MNT_ID)?;
         Ok(FileType::from_raw_mode(about.stx_mode.into()).is_dir().then_some(Self(about)))

@@ -154,7 +154,7 @@ impl Browser {
     /// `None` if the version does not record them.
     pub(crate) async fn omissions(&self) -> Result<Option<Omissions>> {
         let Some(range) = self.layout.omissions(self.index_start).await? else { return Ok(None) };
-        let omissions = postcard::from_bytes(&self.layout.get(range).await?);
+        let omissions = Omissions::decode(&self.layout.get(range).await?);
         omissions.map(Some).or(Err(Error::Malformed("its omissions cannot be decoded")))
     }
 

@@ -22,6 +22,7 @@ pub struct Choice {
     pub chosen: Vec<Range<usize>>,
     /// What the backup could not read, and may have been chosen otherwise.
     pub missing: Vec<Problem>,
+    pub has_patterns: bool,
 }
 
 /// What one typed path means.
@@ -109,7 +110,8 @@ impl Browser {
         }
         let mut missing = self.missing().await?;
         missing.retain(|lost| scopes.iter().any(|scope| lost.concerns(scope)));
-        Ok(Choice { catalog: Catalog::new(chooser.entries), chosen: chooser.chosen, missing })
+        let has_patterns = !chooser.patterns.is_empty();
+        Ok(Choice { catalog: Catalog::new(chooser.entries), chosen: chooser.chosen, missing, has_patterns })
     }
 }
 

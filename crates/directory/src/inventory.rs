@@ -68,6 +68,8 @@ pub(crate) struct Seen {
     pub volume_group: Option<u8>,
     /// See [`FileSystem::stays_itself`].
     pub volume_stays_itself: bool,
+    /// Its times do not depend on how this machine went down.
+    pub is_on_a_server: bool,
     /// The previous backup has the same stamp, whether or not that is believed, or has none and the same size and time.
     pub was_read_before: bool,
     /// The previous backup's [stamp of the content](crate::stamps::of_content), if it has one.

@@ -89,10 +89,10 @@ pub use names::{escaped, path_bytes};
 #[cfg(not(target_os = "linux"))]
 use plain as system;
 #[cfg(not(target_os = "linux"))]
-pub use plain::{restore, to_be_deleted};
+pub use plain::restore;
 #[cfg(target_os = "linux")]
-pub use restore::{delete::to_be_deleted, restore};
-pub use restoring::{Privileges, Progress, RestoreOptions, Restored};
+pub use restore::restore;
+pub use restoring::{Deleting, Privileges, Progress, RestoreOptions, Restored};
 pub use stamps::wait_for_changes;
 
 /// The source under which a mount of backups is listed, and by which a backup knows to leave it out.
@@ -137,6 +137,18 @@ pub enum Error {
     TooOpen(PathBuf),
     #[error("nothing is restored or deleted, since {0}; name another version, or leave --delete out")]
     ProvesNoAbsence(&'static str),
+    #[error(
+        "nothing is restored or deleted, since {0}; the version's names go straight into the directory, so name the one that was backed up, or pass --allow-unrelated"
+    )]
+    Unrelated(String),
+    #[error(
+        "nothing is restored or deleted, since --delete would miss the new files that a pattern matches; name the folders instead"
+    )]
+    DeletingByPattern,
+    #[error(
+        "{0:?} is a mount with files, and was none in the backup, which may have only what it covers, so nothing is restored; restore other paths, or pass --into-mounts"
+    )]
+    Mounted(PathBuf),
     #[error("cannot use {0}: {1}")]
     Pattern(String, String),
     #[error(transparent)]

@@ -24,9 +24,9 @@ use std::{
 use bytes::Bytes;
 use gridvault_os::{UncachedFile, piece_at, stalls::step};
 
-pub(crate) use self::scan::scan;
 #[cfg(not(target_os = "linux"))]
-pub use self::{delete::to_be_deleted, restore::restore};
+pub use self::restore::restore;
+pub(crate) use self::scan::scan;
 use crate::{Entry, Stamp, names::name_bytes};
 
 /// The directory that is backed up or restored into. Its user has named it, so it may be a link.

@@ -3,7 +3,12 @@
 //! The directory that is restored into, and those above a single path, get nothing from the backup if they exist: they
 //! may be `/tmp` or `/home`. So one of them may let in users whom its original did not.
 
-use std::{fs, io, os::fd::OwnedFd, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    collections::HashSet,
+    fs, io,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
+};
 
 use rustix::{
     fs::{Mode, Stat, fchmod, fstat},
@@ -11,9 +16,9 @@ use rustix::{
 };
 
 use crate::{
-    Entry, Error, Problem, Result,
+    Catalog, Entry, Error, Problem, Result,
+    catalog::steps,
     cursor::Cursor,
-    inventory::mount_of,
     metadata::{ACCESS_ACL, Handle, describe},
     scan::names_in,
     target::Target,
@@ -30,7 +35,7 @@ impl Target {
     /// an owner out.
     pub fn refuse_strangers(&self, target: &Path, indexes: impl Iterator<Item = usize>) -> Result<()> {
         let mut cursor = Cursor::new(&self.top);
-        for index in indexes.take_while(|_| self.kept_mode.is_some()) {
+        for index in indexes.take_while(|_| self.kept_mode.is_some()).filter(|it| !self.failed.lock().contains(it)) {
             let original = &self.catalog.entries()[index];
             if original.is_directory() && !is_open_to_all(original, SEE & 0o7) {
                 let (path, friends) = (self.catalog.path(index), [0, geteuid().as_raw(), original.user]);
@@ -43,29 +48,9 @@ impl Target {
         Ok(())
     }
 
-    /// Whether a file system that is in use is mounted where the backup has an empty directory. That is how a backup
-    /// stores a mount that it does not enter, so it knows nothing of whom that lets in.
-    pub fn is_another_file_system(&self, cursor: &mut Cursor, index: usize) -> bool {
-        let entries = self.catalog.entries();
-        if index == 0 || entries.get(index + 1).is_some_and(|next| next.depth > entries[index].depth) {
-            return false;
-        }
-        let is_mounted = self
-            .locate(cursor, index)
-            .and_then(|(above, entry)| Ok(mount_of(above, entry.os_name().as_ref())? != mount_of(above, "".as_ref())?));
-        let has_acl = |it: &OwnedFd| Handle::Open(it).attributes().0.iter().any(|it| it.name.starts_with(b"system."));
-        let marks = |it: &Entry| (without_acl(it.mode), it.user, it.group);
-        let is_the_original =
-            |it: &OwnedFd| fstat(it).is_ok_and(|stat| marks(&describe(&stat)) == marks(&entries[index]));
-        is_mounted.unwrap_or(false)
-            && !cursor
-                .open_directory(&self.catalog.path(index))
-                .is_ok_and(|it| is_empty(&it) && !has_acl(&it) && !is_the_original(&it))
-    }
-
     /// Checks the existing directories on the way from `target` to the entry `chosen`, before anything is written. One
     /// that is too open is made private if it is empty. Otherwise it is somebody else's concern too, and is refused.
-    pub fn keep_private(&mut self, target: &Path, chosen: usize) -> Result<()> {
+    pub fn keep_private(&mut self, target: &Path, chosen: usize, is_dry_run: bool) -> Result<()> {
         let is_closed = |path: &Path| fs::metadata(path).is_ok_and(|about| about.mode() & u32::from(ENTER) == 0);
         let kept = Vec::from_iter(self.catalog.ancestors(chosen).filter(|&index| index != chosen || index == 0));
         self.refuse_strangers(target, kept.iter().copied())?;
@@ -91,12 +76,12 @@ impl Target {
             let unshared = directory.filter(|it| existing.mode & STICKY == 0 && is_empty(it));
             // Some file systems take any mode, and keep none.
             let has_taken = |it: &OwnedFd| fstat(it).is_ok_and(|stat| describe(&stat).mode & ENTER == 0);
-            if !unshared.is_some_and(|it| fchmod(&it, private).is_ok() && has_taken(&it)) {
+            if !unshared.is_some_and(|it| is_dry_run || fchmod(&it, private).is_ok() && has_taken(&it)) {
                 return Err(Error::TooOpen(target.join(path)));
             }
             self.kept_mode = if index == 0 { Some(private) } else { self.kept_mode };
             let why = "it is made private, since it let in users whom its original kept out";
-            self.problems.lock().push(Problem::warning(&path, why));
+            self.problems.lock().extend((!is_dry_run).then(|| Problem::warning(&path, why)));
             break;
         }
         Ok(())
@@ -128,7 +113,18 @@ fn is_open_to_all(directory: &Entry, wanted: u16) -> bool {
     directory.mode & (wanted * ENTER) == wanted * ENTER && acl_of(directory).is_none_or(admits_all)
 }
 
-/// A safe mode for a directory whose ACL is not known. The group's bits may be a mask, so it keeps only what all have.
+/// Narrows the modes of those entries whose backup could not read all attributes, and found no ACL among the rest.
+pub(crate) fn narrow_unknown_acls(catalog: &mut Catalog, missing: &[Problem]) {
+    let unknown = missing.iter().filter(|it| it.what.starts_with(Problem::ONLY_ATTRIBUTES));
+    let unknown = HashSet::<PathBuf>::from_iter(unknown.map(|it| steps(&it.path).collect()));
+    for index in (0..catalog.entries.len()).take_while(|_| !unknown.is_empty()) {
+        if acl_of(&catalog.entries[index]).is_none() && unknown.contains(&catalog.path(index)) {
+            catalog.entries[index].mode = without_acl(catalog.entries[index].mode);
+        }
+    }
+}
+
+/// A safe mode for a thing whose ACL is not known. The group's bits may be a mask, so it keeps only what all have.
 pub(crate) fn without_acl(mode: u16) -> u16 {
     mode & (0o7707 | (mode & 0o7) << 3)
 }
@@ -138,6 +134,6 @@ fn acl_of(entry: &Entry) -> Option<&[u8]> {
 }
 
 /// A new file system counts as empty.
-fn is_empty(directory: &OwnedFd) -> bool {
+pub(crate) fn is_empty(directory: &OwnedFd) -> bool {
     names_in(directory).is_ok_and(|names| names.iter().all(|name| **name == *b"lost+found"))
 }

@@ -1,20 +1,18 @@
 //! Restores a directory backup. It creates directories from the top down, then files in stream order, then links and
 //! devices, and last sets the directories' modes and times from the bottom up. What is right already stays.
 
-pub(crate) mod delete;
+mod delete;
 pub(crate) mod draft;
 mod keep;
 pub(crate) mod plan;
+mod survey;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     fs, io,
     ops::Range,
-    os::{
-        fd::{BorrowedFd, OwnedFd},
-        unix::fs::{DirBuilderExt, MetadataExt},
-    },
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -40,16 +38,17 @@ use self::{
     delete::Deleter,
     keep::{LaterNames, leads_to},
     plan::Planner,
+    survey::Survey,
 };
 use crate::{
     Browser, Catalog, Choice, Entry, Error, Kind, Problem, Progress, RestoreOptions, Restored, Result, Time, blocking,
     catalog::steps,
-    cursor::{Cursor, open, open_top},
+    cursor::{Cursor, open, open_top, stat_afresh},
     metadata::{Handle, in_proc},
-    privacy::lets_in_more,
-    restoring::Spared,
+    privacy::{lets_in_more, narrow_unknown_acls},
+    restoring::{Prepared, is_partial},
     scan::names_in,
-    target::{Target, replace},
+    target::{Target, make_finished_directory, replace},
     write::write_files,
 };
 
@@ -66,50 +65,70 @@ pub async fn restore(
     root: &Root,
     target: &Path,
     paths: &[PathBuf],
-    RestoreOptions { privileges, delete }: RestoreOptions,
+    RestoreOptions { privileges, into_mounts, delete }: RestoreOptions,
     progress: Arc<Progress>,
 ) -> Result<Restored> {
     let browser = Browser::open(client, root).await?;
-    let spared = match delete {
-        Some(own_store) => Some(Spared::by(&browser, root, own_store).await?),
-        None => None,
-    };
-    let Choice { mut catalog, chosen: ranges, missing } = browser.choose(paths).await?;
-    let lists = browser.lists().clone();
-    drop(browser);
+    let Prepared { choice, reach, spared, dry_run } = Prepared::new(&browser, root, target, paths, delete).await?;
+    let Choice { mut catalog, chosen: ranges, missing, .. } = choice;
     let (client, root, target) = (client.clone(), root.clone(), target.to_owned());
     // The thread runs on if this future is dropped, but only until the process ends.
     let when_dropped = ReadOnly::default();
     let read_only = when_dropped.clone();
     let restoring = move || {
-        let chosen = ranges.iter().cloned().flatten();
+        let (chosen, is_dry_run) = (ranges.iter().cloned().flatten(), dry_run.is_some());
         let mut ways = Vec::from_iter(ranges.iter().map(|range| range.start));
         ways.dedup_by_key(|index| catalog.parent(*index));
         let foreign = crate::foreign::drop_others(&mut catalog);
+        narrow_unknown_acls(&mut catalog, &missing);
         let left_out = privileges.apply(&mut catalog, chosen.clone())?;
         ways.iter().try_for_each(|&index| check_the_way(&catalog, &target, index))?;
-        target.parent().map(fs::create_dir_all).transpose()?;
-        let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
-        // A new target is private until it gets the owner and the mode of the backup's top.
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&target)?;
+        let (top, kept_mode) = match open_existing(&target) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            Err(_) if is_dry_run => return Ok(Restored::default()),
+            Err(_) => make_top(&target, &catalog.entries()[0])?,
+            Ok(existing) => existing,
+        };
         let mut destination = Target {
-            catalog,
-            lists,
-            top: open_top(&target)?,
+            lists: browser.lists().clone(),
+            top,
+            reach,
             kept_mode,
             partly_read: missing.iter().map(|lost| steps(&lost.path).collect()).collect(),
+            partial_names: catalog
+                .entries()
+                .iter()
+                .filter(|it| is_partial(&it.name))
+                .map(|it| it.name.clone())
+                .collect(),
+            all_names: HashMap::new(),
+            catalog,
             progress,
             problems: Vec::from_iter(foreign).into(),
             failed: Mutex::new(left_out),
             file_systems: Mutex::default(),
         };
+        let Survey { left_alone, replaced } = destination.survey(&target, into_mounts)?;
+        destination.failed.lock().extend(left_alone);
         // Root gives each directory that it restores to its right owner before it writes there.
         if !geteuid().is_root() {
             destination.refuse_strangers(&target, chosen.clone())?;
         }
-        ways.iter().try_for_each(|&index| destination.keep_private(&target, index))?;
-        let deleter = spared.as_ref().map(|it| Deleter::new(&destination.top, &destination.catalog, it, None));
+        ways.iter().try_for_each(|&index| destination.keep_private(&target, index, is_dry_run))?;
+        if ways != [0] && kept_mode.is_some() && !is_dry_run {
+            destination.find_all_names(&browser);
+        }
+        drop(browser);
+        let deleter = spared.as_ref().map(|it| Deleter::new(&destination.top, &destination.catalog, it, dry_run));
         let mut deleter = deleter.transpose()?;
+        if let Some(deleter) = &mut deleter {
+            replaced.into_iter().for_each(|index| deleter.note_replaced(&destination.catalog.path(index)));
+        }
+        if let Some(mut deleter) = deleter.take_if(|_| is_dry_run) {
+            deleter.clear_the_way(&ranges);
+            deleter.delete_others(&ranges);
+            return Ok(Restored { deleted: deleter.deleted, problems: deleter.problems, ..Restored::default() });
+        }
         destination.restore(&client, &root, &ranges, &read_only, deleter.as_mut())?;
         let (deleted, mut problems) = deleter.map(|it| (it.deleted, it.problems)).unwrap_or_default();
         problems.extend(destination.problems.into_inner());
@@ -122,6 +141,23 @@ pub async fn restore(
         Ok(Restored { files, deleted, problems, missing })
     };
     blocking(|| watched("", restoring)).await
+}
+
+/// The top, and the mode that it keeps.
+fn open_existing(target: &Path) -> io::Result<(OwnedFd, Option<Mode>)> {
+    let top = open_top(target)?;
+    let mode = Mode::from_raw_mode(stat_afresh(&top, "".as_ref())?.st_mode);
+    Ok((top, Some(mode)))
+}
+
+/// Like [`open_existing`]. Its new owner could put a link in its place, so it is not opened by its name.
+fn make_top(target: &Path, entry: &Entry) -> io::Result<(OwnedFd, Option<Mode>)> {
+    let above = target.parent().filter(|above| *above != "").unwrap_or(".".as_ref());
+    fs::create_dir_all(above)?;
+    match make_finished_directory(open_top(above)?.as_fd(), target.file_name().unwrap_or(".".as_ref()), entry) {
+        Err(Errno::EXIST) => open_existing(target),
+        made => Ok((made?, None)),
+    }
 }
 
 /// What lies above the chosen path is not being restored, so it is never replaced.
@@ -206,16 +242,23 @@ impl Target {
             read_only.0.lock().extend(reopened);
         };
         cursor.open_directory("".as_ref()).iter().for_each(|directory| reopen(0, directory));
+        let mut new_ways = Vec::new();
         for &index in &above {
             let is_absent =
                 cursor.enter(&self.catalog.path(index)).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-            if is_absent || (index == 0 && self.kept_mode.is_none()) {
-                directories.push(index);
-            } else {
-                let directory = cursor.open_directory(&self.catalog.path(index));
-                directory.iter().for_each(|directory| reopen(index, directory));
-                self.will_write_in(directory);
+            if is_absent {
+                let made = self.locate(&mut cursor, index).and_then(|(above, entry)| {
+                    match make_finished_directory(above, entry.os_name(), entry) {
+                        Err(Errno::EXIST) => Ok(()),
+                        made => Ok(made.map(drop)?),
+                    }
+                });
+                self.note(index, made);
             }
+            new_ways.extend((is_absent || index == 0 && self.kept_mode.is_none()).then_some(index));
+            let directory = cursor.open_directory(&self.catalog.path(index));
+            directory.iter().for_each(|directory| reopen(index, directory));
+            self.will_write_in(directory);
         }
         let mut by_directory = Vec::from_iter(chosen.clone().filter(|&index| index > 0));
         by_directory.sort_by_key(|&index| self.catalog.parent(index));
@@ -225,7 +268,6 @@ impl Target {
             let first = identity.map_or(index, |identity| *firsts.entry(identity).or_insert(index));
             match entries[index].kind {
                 _ if first != index => links.push((index, first)),
-                Kind::Directory if self.is_another_file_system(&mut cursor, index) => {}
                 Kind::Directory => directories.push(index),
                 Kind::File(_) => files.push(index),
                 _ => others.push(index),
@@ -242,13 +284,6 @@ impl Target {
             unwatched(|| threads.install(|| level.par_iter().for_each_init(|| Cursor::leaping(&self.top), step)));
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
-        // If this restore is interrupted, the next finds these directories there, and leaves them as they are.
-        for &index in directories.iter().filter(|&it| above.contains(it) || (*it == 0 && self.kept_mode.is_none())) {
-            if let Ok(directory) = cursor.open_directory(&self.catalog.path(index)) {
-                let _ = Handle::Open(&directory)
-                    .apply(&Entry { mode: entries[index].mode | 0o700, ..entries[index].clone() });
-            }
-        }
         deleter.iter_mut().for_each(|deleter| deleter.clear_the_way(ranges));
         let mut later_names = LaterNames::new();
         links.iter().for_each(|&(index, first)| later_names.entry(first).or_default().push(index));
@@ -290,9 +325,9 @@ impl Target {
                 deleter.delete_others(ranges);
             }
         }
-        levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
         let unclosed = read_only.close();
         self.problems.lock().extend(unclosed);
+        levels.rev().chain(new_ways.chunks(1).rev()).for_each(|level| in_parallel(level, Self::finish_directory));
         Ok(self.sync()?)
     }
 
@@ -328,13 +363,21 @@ impl Target {
     fn make_directory(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
         let (above, entry) = self.locate(cursor, index)?;
         let name = if index == 0 { ".".as_ref() } else { entry.os_name() };
-        match mkdirat(above, name, Mode::RWXU) {
+        let make = || match index > 0 && self.is_a_stand_in(index) {
+            true => make_finished_directory(above, name, entry).map(|made| _ = make_writable(&made)),
+            false => mkdirat(above, name, Mode::RWXU),
+        };
+        match make() {
             Err(Errno::EXIST) => {}
             made => return Ok(made?),
         }
         match open_even_if_closed(above, name) {
             Ok(there) => {
                 self.will_write_in(there.try_clone());
+                // The next restore would keep whatever mode an interrupted one had left the top with.
+                if index == 0 && geteuid().is_root() {
+                    return Ok(());
+                }
                 // Ignore a failure: another user's directory may be writable all the same.
                 // Its files must not be open meanwhile to those whom its own mode is going to keep out.
                 let allowed = if index == 0 { Mode::all() } else { Mode::from_raw_mode((entry.mode | 0o7000).into()) };
@@ -354,7 +397,7 @@ impl Target {
             }
             Err(Errno::NOTDIR | Errno::LOOP) => {
                 unlinkat(above, name, AtFlags::empty())?;
-                Ok(mkdirat(above, name, Mode::RWXU)?)
+                Ok(make()?)
             }
             Err(error) => {
                 self.will_write_in(Err(error.into()));

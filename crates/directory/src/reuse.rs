@@ -86,7 +86,7 @@ pub(crate) fn reuse(
         lists.ranges.iter().for_each(|list| files.add(list.clone()));
         files.into_ranges()
     };
-    let mut live = with_lists(keep_unchanged(client, previous, scanned, top, options)?);
+    let mut live = with_lists(keep_unchanged(client, previous, scanned, top)?);
     let mut parts = subtrees(&live)?;
 
     let live_bytes: u64 = live.iter().map(length).sum();
@@ -153,9 +153,8 @@ fn keep_unchanged(
     previous: &Previous,
     Inventory { items, volumes, .. }: &mut Inventory,
     top: &Top,
-    options: &BackupOptions,
 ) -> Result<Live> {
-    let (belief, scanned) = (previous.trust.believer(volumes, options.frozen_snapshot), take(items));
+    let (belief, scanned) = (previous.trust.believer(volumes), take(items));
     let (mut live, mut waiting, mut doubted) = (Live::default(), Vec::new(), Doubted::new());
     let mut settle = |waiting: &mut Vec<Item>, doubted| -> Result<()> {
         for index in same_small_files(client, &previous.root, top, doubted)? {

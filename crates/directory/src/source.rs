@@ -16,7 +16,7 @@ use crate::{
     items::Item,
     live::Live,
     mount_points,
-    omissions::Omissions,
+    omissions::{Grounds, Omissions},
     pieces::Sender,
     read::{Round, read_all},
     readings::Readings,
@@ -30,6 +30,8 @@ pub(crate) const MAX_RESTLESS_NAMED: usize = 10;
 /// Runs on a thread of its own. Each kind of top has its own `run`.
 pub(crate) struct Source<Top> {
     pub top: Arc<Top>,
+    /// The top's absolute path, without links.
+    pub path: PathBuf,
     pub options: BackupOptions,
     pub sender: Sender,
     pub totals: Totals,
@@ -93,7 +95,11 @@ impl<Top> Source<Top> {
         // An entry that has gone or failed is kept only if the next lies in it.
         let (mut doubtful, mut live) = (None::<Entry>, Live::default());
         self.hashes.lists.without_stale().iter().for_each(|list| live.add(list.clone()));
+        let mut grounds = Grounds::at(&self.path);
         items.for_each(|path, Item { mut entry, seen }| {
+            if entry.is_directory() {
+                grounds.note(path, entry.depth, &seen);
+            }
             if entry.is_torn {
                 let severity = if self.options.allow_changing { Severity::Warning } else { Severity::Doubt };
                 let why = "it kept changing while it was read, so what is stored may be a mixture; \
@@ -152,7 +158,7 @@ impl<Top> Source<Top> {
             Problem::new(Severity::Doubt, "".as_ref(), format_args!("{what} ({why}); if none is, pass --allow-empty"))
         });
         self.sender.blocking_send(vec![Piece::Findings(findings.into())])?;
-        let omissions = Some(Omissions::of(&self.options.exclusions, &problems));
+        let omissions = Some(Omissions::of(&self.options.exclusions, &problems, grounds));
         self.sender.end_with(Spooled { omissions, ..catalog.finish(self.sent_bytes, missing) })?;
         problems.extend(unchecked);
         Ok(Totals { files: kept - 1, problems, ..self.totals })

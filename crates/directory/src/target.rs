@@ -12,15 +12,21 @@ use std::{
 use gridvault_os::{FileSystem, stalls::unwatched};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, CWD, Mode, OFlags, fstat, fsync, linkat, renameat, statat, sync, syncfs, unlinkat},
+    fs::{
+        AtFlags, CWD, Mode, OFlags, RenameFlags, fstat, fsync, linkat, mkdirat, renameat, renameat_with, statat, sync,
+        syncfs, unlinkat,
+    },
     io::Errno,
+    process::geteuid,
 };
 
 use crate::{
     Catalog, Entry, Problem, Progress,
     cursor::{Cursor, open},
+    entry::LinkIdentity,
     hashes::Lists,
     metadata::{Handle, has_proc, in_proc},
+    omissions::Reach,
     restore::draft::Draft,
 };
 
@@ -31,10 +37,15 @@ pub(crate) struct Target {
     pub catalog: Catalog,
     pub lists: Lists,
     pub top: OwnedFd,
+    pub reach: Reach,
     /// The mode of the top directory, if that existed before the restore.
     pub kept_mode: Option<Mode>,
     /// The paths of which the backup could not read all, and so may lack attributes.
     pub partly_read: HashSet<PathBuf>,
+    /// The version's own names that look like those of drafts.
+    pub partial_names: HashSet<Box<[u8]>>,
+    /// All the version's names of some files with hard links, also those that are not chosen.
+    pub all_names: HashMap<LinkIdentity, Vec<PathBuf>>,
     pub progress: Arc<Progress>,
     pub problems: Mutex<Vec<Problem>>,
     /// The entries that have failed, or are left out.
@@ -78,6 +89,11 @@ impl Target {
         Ok(())
     }
 
+    /// `None` if the entry gets no draft, as when the version has a file of that name itself.
+    pub fn draft<'a>(&'a self, directory: BorrowedFd<'a>, entry: &'a Entry) -> Option<Draft<'a>> {
+        Draft::of(directory, entry).filter(|draft| !self.partial_names.contains(draft.name.as_bytes()))
+    }
+
     pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
         Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
     }
@@ -118,6 +134,33 @@ pub(crate) fn replace_file(
     outcome
 }
 
+/// Creates a directory that has the owner, mode and attributes of `entry` from the moment at which it has its name. The next
+/// restore would leave one as it is that an interrupted one had only begun. An ordinary user can still list it.
+pub(crate) fn make_finished_directory(above: BorrowedFd, name: &OsStr, entry: &Entry) -> rustix::io::Result<OwnedFd> {
+    match statat(above, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => {}
+        found => return found.and(Err(Errno::EXIST)),
+    }
+    let aside = name_aside();
+    mkdirat(above, &aside, Mode::RWXU)?;
+    let made = open(above, aside.as_ref(), OFlags::RDONLY | OFlags::DIRECTORY).and_then(|made| {
+        let mode = if geteuid().is_root() { entry.mode } else { entry.mode | 0o500 };
+        // All is set again at the end, which reports any failure.
+        let _ = Handle::Open(&made).apply(&Entry { mode, ..entry.clone() });
+        match renameat_with(above, &aside, above, name, RenameFlags::NOREPLACE) {
+            // NFS and many servers of FUSE lack the flag.
+            Err(Errno::INVAL) => renameat(above, &aside, above, name),
+            renamed => renamed,
+        }
+        .map(|()| made)
+    });
+    made.inspect_err(|_| _ = unlinkat(above, &aside, AtFlags::REMOVEDIR))
+}
+
+fn name_aside() -> String {
+    format!(".gridvault-{:016x}.partial", rand::random::<u64>())
+}
+
 /// Creates a file under `name`. An existing file is never written to, and stays until its replacement is complete.
 pub(crate) fn replace<T>(
     directory: BorrowedFd,
@@ -127,7 +170,7 @@ pub(crate) fn replace<T>(
 ) -> io::Result<()> {
     let (made, aside) = match make(name) {
         Err(Errno::EXIST) => {
-            let aside = format!(".gridvault-{:016x}.partial", rand::random::<u64>());
+            let aside = name_aside();
             (make(aside.as_ref())?, Some(aside))
         }
         made => (made?, None),

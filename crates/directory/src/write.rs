@@ -28,10 +28,7 @@ use crate::{
     live::Live,
     metadata::Handle,
     read::SMALL_FILE_BYTES,
-    restore::{
-        draft::Draft,
-        plan::{Held, Planner, Source, Wanted},
-    },
+    restore::plan::{Held, Planner, Source, Wanted},
     target::{DOWNLOAD_FAILED, replace_file},
     thread_count,
 };
@@ -178,9 +175,12 @@ impl Writer<'_> {
                 return Ok(());
             }
         }
-        replace_file(directory, entry.os_name(), Draft::of(directory, entry), |output| {
+        replace_file(directory, entry.os_name(), target.draft(directory, entry), |output| {
             let (output, mut extents, mut extent) = (fs::File::from(output), file.extents(), 0..0);
             let draft = wanted.held().iter().any(|it| it.source == Source::Draft).then(|| output.try_clone());
+            if !file.holes.is_empty() {
+                gridvault_os::expect_length(&output, file.bytes)?;
+            }
             let mut write = |mut piece: Option<&[u8]>, mut bytes: u64| {
                 while bytes > 0 {
                     while extent.is_empty() {

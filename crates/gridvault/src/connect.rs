@@ -77,6 +77,12 @@ impl GridArgs {
         ClientConfig::read(&path).with_context(|| format!("cannot read {}{advice}", path.display()))
     }
 
+    /// The files that the configuration, the secret and its passphrase have come from.
+    pub fn files(&self, config: &ClientConfig) -> Vec<PathBuf> {
+        let own = self.config.clone().or_else(|| Some(folders::default_local().ok()?.join("client.toml")));
+        own.into_iter().chain(config.secret.clone()).chain(self.secret.files()).collect()
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         self.client_with(&self.config()?, Arc::default())
     }

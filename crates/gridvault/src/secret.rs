@@ -118,6 +118,10 @@ fn text(secret: &Secret, passphrase: Option<Passphrase>) -> String {
 }
 
 impl SecretArgs {
+    pub fn files(&self) -> impl Iterator<Item = PathBuf> {
+        self.secret.iter().chain(&self.passphrase_file).cloned()
+    }
+
     /// Call this only once: the files may be pipes, and it may ask for the passphrase.
     pub async fn sealing(&self, config: &ClientConfig, grid: &GridArgs) -> anyhow::Result<Option<Sealing>> {
         let secret = match self.secret.as_ref().or(config.secret.as_ref()) {

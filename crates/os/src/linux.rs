@@ -52,6 +52,12 @@ pub(crate) fn since_boot() -> std::time::Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
 }
 
+/// Gives a file its length before it is written. XFS reserves room beyond a growing file's end, and keeps that where a later
+/// write skips it. A file system without holes would write the zeros, so only the native ones are told.
+pub fn expect_length(file: &File, bytes: u64) -> io::Result<()> {
+    if FileSystem::of(file).is_native() && file.metadata()?.len() < bytes { file.set_len(bytes) } else { Ok(()) }
+}
+
 /// Closes a duplicate of `file`. NFS and many FUSE file systems report a full disk or quota only then, and dropping a
 /// file discards that error.
 pub fn check_written(file: &File) -> io::Result<()> {

@@ -10,7 +10,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{FileSystem, absent_ranges};
+use crate::{FileSystem, absent_ranges, stalls::step};
 
 const WINDOW_BYTES: u64 = 1 << 30;
 
@@ -23,6 +23,7 @@ pub fn drop_cache(file: &File, is_device: bool, range: Range<u64>) -> Vec<Range<
     let _ = fadvise(file, 0, None, Advice::DontNeed);
     let mut cached = Vec::new();
     for start in range.clone().step_by(WINDOW_BYTES as usize) {
+        step();
         let end = range.end.min(start + WINDOW_BYTES);
         let absent = match absent_ranges(file, start, (end - start) as usize) {
             // What cannot be mapped is read past the cache.

@@ -91,6 +91,11 @@ pub fn punch_hole(_: &File, _: Range<u64>) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }
 
+/// NTFS reserves nothing beyond a file's end.
+pub fn expect_length(_: &File, _bytes: u64) -> io::Result<()> {
+    Ok(())
+}
+
 /// Windows reports a failed write to the write or to the sync, and never at the close.
 pub fn check_written(_: &File) -> io::Result<()> {
     Ok(())

@@ -5,39 +5,26 @@ use std::{
     io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use gridvault_api::Root;
-use gridvault_client::Client;
 use gridvault_os::stalls::{unwatched, watched};
 
 use super::{Listed, Top, open_top, place::Way, system};
-use crate::{Browser, Catalog, Kind, OwnStore, Problem, Result, blocking, caches, names::os_name, restoring::Spared};
+use crate::{
+    Catalog, Choice, Kind, Problem, Restored, Result, caches,
+    names::os_name,
+    restoring::{DryRun, Spared},
+};
 
-/// Tells `on_path` what a restore with these arguments would delete, and changes nothing. A directory comes after what it
-/// holds. Returns what would stand in the way.
-pub async fn to_be_deleted(
-    client: &Client,
-    root: &Root,
-    target: &Path,
-    paths: &[PathBuf],
-    own_store: Arc<dyn OwnStore>,
-    mut on_path: impl FnMut(&Path) + Send + 'static,
-) -> Result<Vec<Problem>> {
-    let (browser, target) = (Browser::open(client, root).await?, target.to_owned());
-    let (spared, choice) = (Spared::by(&browser, root, own_store).await?, browser.choose(paths).await?);
-    let list = move || {
-        let top = match open_top(&target) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            top => top?,
-        };
-        let mut deleter = Deleter::new(&top, &choice.catalog, &spared, Some(&mut on_path));
-        deleter.clear_the_way(&choice.chosen);
-        deleter.delete_others(&choice.chosen);
-        Ok(deleter.problems)
+pub(super) fn rehearse(choice: Choice, target: &Path, spared: &Spared, mut tell: DryRun) -> Result<Restored> {
+    let top = match open_top(target) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Restored::default()),
+        top => top?,
     };
-    blocking(|| watched("", list)).await
+    let mut deleter = Deleter::new(&top, &choice.catalog, spared, Some(&mut tell));
+    deleter.clear_the_way(&choice.chosen);
+    deleter.delete_others(&choice.chosen);
+    Ok(Restored { deleted: deleter.deleted, problems: deleter.problems, ..Restored::default() })
 }
 
 pub(super) struct Deleter<'a> {
@@ -124,7 +111,8 @@ impl<'a> Deleter<'a> {
         let names = Vec::from_iter(listed.iter().map(|it| it.name.clone()));
         let why = match self.spared.own_store.is_at(path, &names) {
             true => "it is the grid",
-            false if self.spared.unentered.contains(path) => "its backup did not enter it",
+            false if self.spared.reach.unentered.contains(path) => "its backup did not enter it",
+            false if self.spared.reach.mounts.contains(path) => "it was another file system",
             false => return Some(listed),
         };
         self.note(Problem::warning(path, format_args!("nothing in it is deleted, since {why}")));
@@ -153,7 +141,9 @@ impl<'a> Deleter<'a> {
         let path = directory.join(os_name(&listed.name));
         let (top, whole) = (self.top, self.top.at(&path));
         let mut delete = || {
-            if self.spared.exclusions.excludes(directory, os_name(&listed.name).as_ref(), listed.is_directory) {
+            if self.spared.exclusions.excludes(directory, os_name(&listed.name).as_ref(), listed.is_directory)
+                || self.spared.needed.contains(&path)
+            {
                 return Ok(false);
             }
             way.enter(directory)?;

@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 
 use super::{
     Listed, Top,
-    delete::Deleter,
+    delete::{Deleter, rehearse},
     open_top,
     place::{Way, refusal, unless_taken},
     system,
@@ -32,7 +32,7 @@ use crate::{
     foreign,
     live::Live,
     names::{os_path, quoted},
-    restoring::Spared,
+    restoring::{Prepared, Spared},
 };
 
 /// Each has a download of its own.
@@ -55,22 +55,22 @@ pub async fn restore(
     progress: Arc<Progress>,
 ) -> Result<Restored> {
     let browser = Browser::open(client, root).await?;
-    let spared = match delete {
-        Some(own_store) => Some(Spared::by(&browser, root, own_store).await?),
-        None => None,
-    };
-    let (choice, reader, target, runtime) =
-        (browser.choose(paths).await?, client.open(root), target.to_owned(), Handle::current());
+    let Prepared { choice, spared, dry_run, .. } = Prepared::new(&browser, root, target, paths, delete).await?;
+    let (reader, target, runtime) = (client.open(root), target.to_owned(), Handle::current());
     let fetch = move |ranges| -> Pieces {
         let runtime = runtime.clone();
         let mut download = runtime.block_on(async { reader.get_ranges(ranges) });
         Box::new(move || Ok(unwatched(|| runtime.block_on(download.next()))?))
     };
-    blocking(move || watched("", || write(choice, &target, &fetch, spared.as_ref(), &progress))).await
+    let restoring = move || match spared.as_ref().zip(dry_run) {
+        Some((spared, tell)) => rehearse(choice, &target, spared, tell),
+        None => write(choice, &target, &fetch, spared.as_ref(), &progress),
+    };
+    blocking(|| watched("", restoring)).await
 }
 
 pub(super) fn write(
-    Choice { mut catalog, chosen, missing }: Choice,
+    Choice { mut catalog, chosen, missing, .. }: Choice,
     target: &Path,
     fetch: Fetch,
     spared: Option<&Spared>,

@@ -87,7 +87,15 @@ fn back_up(top: &Path, options: BackupOptions) -> (Bytes, Vec<Problem>) {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let stream = std::thread::spawn(move || runtime.block_on(pieces.try_fold(Vec::new(), collect)));
     let inventory = scan(&top, &options).unwrap();
-    let source = Source { top, options, sender, totals: Totals::default(), sent_bytes: 0, hashes: Default::default() };
+    let source = Source {
+        path: PathBuf::new(),
+        top,
+        options,
+        sender,
+        totals: Totals::default(),
+        sent_bytes: 0,
+        hashes: Default::default(),
+    };
     let problems = source.run(inventory, &Mutex::default(), &Default::default()).unwrap().problems;
     (stream.join().unwrap().unwrap().into(), problems)
 }
@@ -175,7 +183,12 @@ fn a_roll_back_deletes_only_what_the_backup_would_have_stored() {
         let (old, untouched) = (things(&target), things(&outside));
         let exclusions = Exclusions::new(&source, [Pattern::typed("*.tmp")]).unwrap();
         let (stream, _) = back_up(&source, BackupOptions { exclusions: exclusions.clone(), ..Default::default() });
-        let spared = Spared { exclusions, unentered: [].into(), own_store: Arc::new(Meddler(Mutex::new(|| {}))) };
+        let spared = Spared {
+            exclusions,
+            reach: Default::default(),
+            needed: Vec::new(),
+            own_store: Arc::new(Meddler(Mutex::new(|| {}))),
+        };
         let problems = restore(&stream, &target, Some(&spared), usize::MAX, || {}).unwrap().problems;
 
         let (wanted, made) = (things(&source), things(&target));

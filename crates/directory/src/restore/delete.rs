@@ -10,11 +10,8 @@ use std::{
     ops::Range,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use gridvault_api::Root;
-use gridvault_client::Client;
 use gridvault_os::stalls::{step, unwatched, watched};
 use rustix::{
     fs::{AtFlags, fchmod, statat, unlinkat},
@@ -23,51 +20,22 @@ use rustix::{
 
 use super::make_writable;
 use crate::{
-    Browser, Catalog, OwnStore, Problem, Result, blocking,
+    Catalog, Problem,
     boundary::{Glimpse, is_mounted_file, mount_at_a_glimpse},
     catalog::MAX_DEPTH,
-    cursor::{Cursor, open_top},
+    cursor::Cursor,
     metadata::describe,
-    restoring::Spared,
+    restoring::{DryRun, LOST_AND_FOUND, Spared},
     scan::{excludes_at_a_glimpse, is_part_of_a_cache, names_in},
 };
-
-/// What `fsck` needs at the top of a file system.
-const LOST_AND_FOUND: &str = "lost+found";
-
-/// Tells `on_path` what a restore with these arguments would delete, and changes nothing. A directory comes after what it
-/// holds. Returns what would stand in the way.
-pub async fn to_be_deleted(
-    client: &Client,
-    root: &Root,
-    target: &Path,
-    paths: &[PathBuf],
-    own_store: Arc<dyn OwnStore>,
-    mut on_path: impl FnMut(&Path) + Send + 'static,
-) -> Result<Vec<Problem>> {
-    let (browser, target) = (Browser::open(client, root).await?, target.to_owned());
-    let (spared, choice) = (Spared::by(&browser, root, own_store).await?, browser.choose(paths).await?);
-    let list = move || {
-        let top = match open_top(&target) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            top => top?,
-        };
-        let mut deleter = Deleter::new(&top, &choice.catalog, &spared, Some(&mut on_path))?;
-        deleter.clear_the_way(&choice.chosen);
-        deleter.delete_others(&choice.chosen);
-        Ok(deleter.problems)
-    };
-    blocking(|| watched("", list)).await
-}
 
 pub(crate) struct Deleter<'a> {
     cursor: Cursor<'a>,
     catalog: &'a Catalog,
     spared: &'a Spared,
-    /// The device and the mount of the top.
-    home: (u64, Option<u64>),
-    /// If it is set, this is told of each path, and nothing is changed.
-    dry_run: Option<&'a mut dyn FnMut(&Path)>,
+    /// The mount of the top.
+    home: u64,
+    dry_run: Option<DryRun>,
     pub deleted: usize,
     pub problems: Vec<Problem>,
 }
@@ -85,11 +53,17 @@ impl<'a> Deleter<'a> {
         top: &'a OwnedFd,
         catalog: &'a Catalog,
         spared: &'a Spared,
-        dry_run: Option<&'a mut dyn FnMut(&Path)>,
+        dry_run: Option<DryRun>,
     ) -> io::Result<Self> {
-        let home = ground(top, "".as_ref())?.filter(|(_, mount)| mount.is_some());
+        let home = ground(top, "".as_ref())?.and_then(|(_, mount)| mount);
         let home = home.ok_or_else(|| io::Error::other("--delete needs Linux 5.8, to tell where mounts are"))?;
         Ok(Self { cursor: Cursor::new(top), catalog, spared, home, dry_run, deleted: 0, problems: Vec::new() })
+    }
+
+    /// Counts a file that has the name of one of the version's directories. The restore itself removes it.
+    pub fn note_replaced(&mut self, path: &Path) {
+        self.dry_run.iter_mut().for_each(|tell| unwatched(|| tell(path)));
+        self.deleted += 1;
     }
 
     /// Empties the directories that have the names of the version's files, so that those can replace them.
@@ -97,10 +71,8 @@ impl<'a> Deleter<'a> {
         for index in self.within_reach(chosen).filter(|&index| !self.catalog.entries()[index].is_directory()) {
             let (path, name) = (self.catalog.path(index), self.catalog.entries()[index].os_name());
             let above = path.parent().unwrap_or(&path);
-            let is_in_the_way = |cursor: &mut Cursor| {
-                let stat = statat(cursor.enter(above).ok()?, name, AtFlags::SYMLINK_NOFOLLOW).ok()?;
-                Some(describe(&stat).is_directory())
-            };
+            let is_in_the_way =
+                |cursor: &mut Cursor| Some(Glimpse::of(cursor.enter(above).ok()?, name).ok()?.is_some());
             if watched(&path, || is_in_the_way(&mut self.cursor)) == Some(true)
                 && !self.spared.exclusions.excludes(above, name.as_ref(), true)
             {
@@ -128,11 +100,12 @@ impl<'a> Deleter<'a> {
             is_spared[index] = is_spared[self.catalog.parent(index)];
             if entry.is_directory() && !is_spared[index] {
                 let path = self.catalog.path(index);
+                let was_a_mount = index > 0 && entry.is_mount_point || self.spared.reach.mounts.contains(&path);
                 let why = match watched(&path, || self.open(&path)) {
                     Ok(Err(why)) => Some(why),
-                    _ => (index > 0 && entry.is_mount_point).then_some("it was another file system"),
+                    _ => was_a_mount.then_some("it was another file system"),
                 };
-                is_spared[index] = why.inspect(|why| self.spare(&path, why)).is_some();
+                is_spared[index] = why.inspect(|why| self.spare(&path, why)).is_some() || path == *LOST_AND_FOUND;
             }
         }
         Vec::from_iter(chosen.iter().cloned().flatten().filter(|&index| !is_spared[index])).into_iter()
@@ -149,16 +122,20 @@ impl<'a> Deleter<'a> {
     #[expect(clippy::type_complexity)]
     fn open(&mut self, path: &Path) -> io::Result<Result<(OwnedFd, Vec<Box<[u8]>>), &'static str>> {
         const FOREIGN: &str = "it is another file system";
-        if self.spared.unentered.contains(path) {
+        if self.spared.reach.unentered.contains(path) {
             return Ok(Err("its backup did not enter it"));
         }
         // A mount may hang, so it is not opened. Nor may one have taken the directory's place in between.
         let above = self.cursor.enter(path.parent().unwrap_or(path))?.try_clone_to_owned()?;
-        if ground(&above, path.file_name().unwrap_or_default())?.is_some_and(|it| it != self.home) {
+        let (outer_device, was_entered) =
+            (ground(&above, "".as_ref())?.map(|it| it.0), self.spared.reach.subvolumes.contains(path));
+        let home = self.home;
+        let is_home = |(device, mount)| mount == Some(home) && (Some(device) == outer_device || was_entered);
+        if !ground(&above, path.file_name().unwrap_or_default())?.is_none_or(is_home) {
             return Ok(Err(FOREIGN));
         }
         let directory = self.cursor.open_directory(path)?;
-        if ground(&directory, "".as_ref())? != Some(self.home) {
+        if !ground(&directory, "".as_ref())?.is_some_and(is_home) {
             return Ok(Err(FOREIGN));
         }
         let names = names_in(&directory)?;
@@ -239,9 +216,11 @@ impl<'a> Deleter<'a> {
         if excludes_at_a_glimpse(excludes, directory, name) {
             return Ok(Verdict::Stays);
         }
-        if is_mounted_file(directory, name)
-            || mount_at_a_glimpse(directory, name).is_some_and(|it| Some(it) != self.home.1)
-        {
+        if self.spared.needed.contains(&path.join(name)) {
+            self.problems.push(Problem::warning(&path.join(name), "it is not deleted, since this command needs it"));
+            return Ok(Verdict::Stays);
+        }
+        if is_mounted_file(directory, name) || mount_at_a_glimpse(directory, name).is_some_and(|it| it != self.home) {
             self.spare(&path.join(name), "it is another file system");
             return Ok(Verdict::Stays);
         }

@@ -8,8 +8,10 @@ use std::{
     ffi::OsStr,
     io,
     os::fd::{BorrowedFd, OwnedFd},
+    path::PathBuf,
 };
 
+use futures::TryStreamExt;
 use gridvault_os::{
     FileSystem, UncachedFile, holes, piece_at, runs_of_zeros,
     stalls::{step, unwatched},
@@ -19,11 +21,12 @@ use rustix::{
     io::Errno,
     process::geteuid,
 };
+use tokio::runtime::Handle as Runtime;
 
 use crate::{
-    Attribute, Entry, File, Kind,
+    Attribute, Browser, Entry, File, Kind,
     boundary::is_mounted_file,
-    cursor::{Cursor, open},
+    cursor::{Cursor, open, stat_afresh},
     metadata::{Handle, SET_ID, describe},
     privileges::CAPABILITIES,
     target::Target,
@@ -40,7 +43,7 @@ impl Target {
         let mut keep = || {
             let (directory, entry) = self.locate(cursor, index)?;
             let thing = open(directory, entry.os_name(), OFlags::PATH)?;
-            let mut kind = describe(&fstat(&thing)?).kind;
+            let mut kind = describe(&stat_afresh(&thing, "".as_ref())?).kind;
             if let Kind::Symlink(target) = &mut kind {
                 *target = readlinkat(&thing, "", Vec::new())?.into_bytes().into();
             }
@@ -68,7 +71,7 @@ impl Target {
         if !is_owned
             || failure.is_some()
             || !attributes.iter().filter(|it| !is_the_machines(it)).eq(entry.attributes.iter())
-            || there.link.is_some() && !self.are_all_its_names(file, &stat, names)
+            || there.link.is_some() && !self.are_all_its_names(file, &stat, index, names)
         {
             return false;
         }
@@ -84,13 +87,36 @@ impl Target {
         is_right && (!needs_sync() || matches!(unwatched(|| fsync(file)), Ok(()) | Err(Errno::INVAL)))
     }
 
-    fn are_all_its_names(&self, file: &OwnedFd, stat: &Stat, later_names: &[usize]) -> bool {
+    fn are_all_its_names(&self, file: &OwnedFd, stat: &Stat, first: usize, later_names: &[usize]) -> bool {
+        let chosen = Vec::from_iter([first].iter().chain(later_names).map(|&index| self.catalog.path(index)));
+        let all = self.catalog.entries()[first].link_identity().and_then(|identity| self.all_names.get(&identity));
         let mut cursor = Cursor::new(&self.top);
-        let names_it = |index: &&usize| {
-            self.locate(&mut cursor, **index).is_ok_and(|(above, entry)| leads_to(above, entry.os_name(), stat))
+        let names_it = |path: &&PathBuf| {
+            let above = cursor.enter(path.parent().unwrap_or(path));
+            above.is_ok_and(|above| leads_to(above, path.file_name().unwrap_or_default(), stat))
         };
         FileSystem::of(file).keeps_true_inodes()
-            && usize::try_from(stat.st_nlink) == Ok(1 + later_names.iter().filter(names_it).count())
+            && usize::try_from(stat.st_nlink) == Ok(all.unwrap_or(&chosen).iter().filter(names_it).count())
+    }
+
+    /// For a restore of some paths: finds the version's other names of those files that have several in the target. This
+    /// reads the whole catalog if there are any. What cannot be read of it only costs a link.
+    pub fn find_all_names(&mut self, browser: &Browser) {
+        let (mut cursor, mut all) = (Cursor::leaping(&self.top), HashMap::<_, Vec<_>>::new());
+        for (index, entry) in self.catalog.entries().iter().enumerate() {
+            let is_linked = |_: &_| cursor.stat(&self.catalog.path(index)).is_ok_and(|stat| stat.st_nlink > 1);
+            all.extend(entry.link_identity().filter(is_linked).map(|identity| (identity, Vec::new())));
+        }
+        let is_needed = !all.is_empty();
+        let finding = browser.walk("".as_ref()).try_for_each(|(path, entry)| {
+            if let Some(names) = entry.link_identity().and_then(|identity| all.get_mut(&identity)) {
+                names.push(path);
+            }
+            std::future::ready(Ok(()))
+        });
+        if is_needed && unwatched(|| Runtime::current().block_on(finding)).is_ok() {
+            self.all_names = all;
+        }
     }
 }
 

@@ -20,18 +20,15 @@ use gridvault_os::{
 };
 use rayon::{ThreadPool, prelude::*};
 use rustix::{
-    fs::{AtFlags, FileType, Stat, fstat, statat},
+    fs::{FileType, Stat, fstat},
     io::{pread, retry_on_intr},
 };
 use tokio::runtime::Handle as Runtime;
 
-use super::{
-    draft::Draft,
-    keep::{LaterNames, has_zeros_in_holes},
-};
+use super::keep::{LaterNames, has_zeros_in_holes};
 use crate::{
     Extents, File, Result, Stamp,
-    cursor::Cursor,
+    cursor::{Cursor, stat_afresh},
     hashes::{key_of, record_of, stamp_if_hashed},
     live::Live,
     metadata::{Handle, describe_stamp},
@@ -41,6 +38,8 @@ use crate::{
 
 /// How much of the stream a thread compares at a time.
 const JOB_BYTES: u64 = 2 << 20;
+/// The cache is not searched for the pages of a longer hole.
+const SPAN_BYTES: u64 = 64 << 20;
 const LEAVES_AT_ONCE: usize = 2048;
 
 /// A regular file that is to be restored.
@@ -176,17 +175,26 @@ impl<'a> Planner<'a> {
 
     fn look(&self, cursor: &mut Cursor, wanted: &Wanted) -> Option<Box<There>> {
         let (directory, entry) = self.target.locate(cursor, wanted.index).ok()?;
-        let has_draft = Draft::of(directory, entry).is_some_and(|draft| draft.take().is_some());
-        let old = statat(directory, entry.os_name(), AtFlags::SYMLINK_NOFOLLOW).ok().as_ref().and_then(marks);
+        let has_draft = self.target.draft(directory, entry).is_some_and(|draft| draft.take().is_some());
+        let old = stat_afresh(directory, entry.os_name()).ok().as_ref().and_then(marks);
         let there = || There { old, has_draft, extents: Extents::of(wanted.file), held: Vec::new() };
         (has_draft || old.is_some()).then(|| there().into())
     }
 
     /// Drops the cache of the old file and of the draft. Returns for each whether nothing of it is left there.
     fn uncache(&self, cursor: &mut Cursor, wanted: &Wanted) -> [bool; 2] {
+        // Either file may have any length, and be nearly all holes.
+        let mut spans = Vec::<Range<u64>>::new();
+        for extent in wanted.file.extents().filter(|extent| !extent.is_empty()) {
+            match spans.last_mut().filter(|last| extent.start - last.end < SPAN_BYTES) {
+                Some(last) => last.end = extent.end,
+                None => spans.push(extent.start - extent.start % SPAN_BYTES..extent.end),
+            }
+        }
         let mut uncache = |source| {
             let file = fs::File::from(self.open(self.target.locate(cursor, wanted.index).ok()?.0, wanted, source)?);
-            Some(drop_cache(&file, false, 0..file.metadata().ok()?.len()).is_empty())
+            let bytes = file.metadata().ok()?.len();
+            Some(spans.iter().all(|span| drop_cache(&file, false, span.start..span.end.min(bytes)).is_empty()))
         };
         [Source::Old, Source::Draft]
             .map(|source| !wanted.has(source) || self.watch(wanted.index, || uncache(source)) == Some(true))
@@ -301,9 +309,9 @@ impl<'a> Planner<'a> {
                 let old = wanted.there.as_ref()?.old?;
                 open_to_read(directory, entry.os_name()).ok().filter(|file| is(file, &|now| now == old))
             }
-            Source::Draft => {
-                open_to_read(directory, Draft::of(directory, entry)?.name.as_ref()).ok().filter(|it| is(it, &|_| true))
-            }
+            Source::Draft => open_to_read(directory, self.target.draft(directory, entry)?.name.as_ref())
+                .ok()
+                .filter(|it| is(it, &|_| true)),
         }
     }
 
@@ -322,7 +330,7 @@ impl<'a> Planner<'a> {
         if stays {
             self.target.progress.done.fetch_add(file.data_bytes(), Relaxed);
             self.target.progress.found.fetch_add(file.data_bytes(), Relaxed);
-            let draft = Draft::of(directory, &self.target.catalog.entries()[index]);
+            let draft = self.target.draft(directory, &self.target.catalog.entries()[index]);
             draft.into_iter().for_each(|draft| _ = draft.take().map(|_locked| draft.remove()));
         }
         stays

@@ -73,7 +73,7 @@ fn line(change: Change, path: &[u8], entries: &[Option<Entry>; 2], as_json: bool
         Change::Missing => ('?', "missing"),
     };
     let [old, new] = entries.each_ref().map(|entry| Some(entry.as_ref()?.file()?.bytes));
-    let slash = if entries.iter().flatten().all(Entry::is_directory) { "/" } else { "" };
+    let slash = if *entries != [None, None] && entries.iter().flatten().all(Entry::is_directory) { "/" } else { "" };
     match as_json {
         true => json_line(json!({"change": name, "old_bytes": old, "new_bytes": new}), [("path", Some(path))]),
         false => format!("{sign} {}{slash}", escaped(path)),

@@ -1,5 +1,6 @@
 //! `gridvault get`: restores a backup, or a byte range of it, to a file, a block device or stdout.
 
+mod claim;
 #[cfg_attr(target_os = "linux", path = "get/linux.rs")]
 #[cfg_attr(windows, path = "get/windows.rs")]
 pub mod system;
@@ -69,8 +70,15 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
     let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
     let bytes = range.end - range.start;
-    let (download, timeout) = (|| client.get(&root, range), client.options().timeout);
-    let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
+    let (download, timeout) = (|| client.get(&root, range.clone()), client.options().timeout);
+    let file = args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name));
+    let _lock = match &file {
+        Some(path) => claim::claim(path, args.in_place, &client.open(&root), range.clone(), timeout)
+            .await
+            .with_context(|| format!("cannot restore {} to {}", named(&root), path.display()))?,
+        None => None,
+    };
+    let restored = match file {
         Some(path) if args.in_place => in_place::restore(client.open(&root), bytes, &path, timeout).await,
         None if args.in_place => bail!("--in-place needs a file or a block device, and not stdout"),
         Some(path) => to_file(download(), bytes, &path, timeout).await.map(|()| 0),
@@ -109,6 +117,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
     let folder = target.parent().with_context(cannot_write)?;
     let interruption = interruption()?;
     let (file, partial) = partial_file(folder, old.is_some()).with_context(cannot_write)?;
+    gridvault_os::expect_length(&file, bytes).with_context(cannot_write)?;
     if let Some(old) = &old {
         take_over_access(&file, &target, old);
     }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Seek, SeekFrom},
+    io::{self, ErrorKind},
     ops::Range,
     path::Path,
     sync::{
@@ -12,10 +12,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_client::{Leaf, TreeReader};
-use gridvault_os::{FileExt, check_written, drop_cache, is_open_for_writing, runs_of_zeros, stalls::watched};
+use gridvault_os::{
+    FileExt, check_written, drop_cache, expect_length, is_open_for_writing, runs_of_zeros, stalls::watched,
+};
 use indicatif::ProgressBar;
 use tokio::{runtime::Handle, task::spawn_blocking};
 
@@ -23,7 +25,7 @@ use super::{
     console,
     get::{
         FLUSH_EVERY_BYTES,
-        system::{is_block_device, open_device, start_flushing, sync_name},
+        system::{drop_set_id, is_block_device, lock, open_device, start_flushing, sync_name, true_size},
     },
     signals::interruption,
     sparse::{Destination, SparseWriter},
@@ -44,6 +46,7 @@ struct Target {
     is_device: bool,
     /// How much it held when it was opened.
     old_bytes: u64,
+    version_bytes: u64,
     has_changed: AtomicBool,
 }
 
@@ -63,15 +66,15 @@ pub async fn restore(reader: TreeReader, bytes: u64, path: &Path, timeout: Durat
         why = interruption => Err(why),
     };
     outcome.map_err(|why| match target.has_changed.load(SeqCst) {
-        true => anyhow!("{why:#}. {} {HALF_DONE}", path.display()),
-        false => anyhow!("{why:#}. Nothing has been written to {}", path.display()),
+        true => why.context(format!("{} {HALF_DONE}", path.display())),
+        false => why.context(format!("nothing has been written to {}", path.display())),
     })
 }
 
 impl Target {
     fn open(path: &Path, bytes: u64) -> anyhow::Result<Self> {
         let mut options = File::options();
-        let (mut file, is_device) = match fs::metadata(path) {
+        let (file, is_device) = match fs::metadata(path) {
             Ok(kind) if is_block_device(&kind) => (open_device(options.read(true).write(true), path, bytes)?, true),
             Ok(kind) if kind.is_file() => {
                 let is_in_use = is_open_for_writing(&File::open(path)?) == Some(true);
@@ -81,9 +84,14 @@ impl Target {
             Ok(_) => bail!("--in-place needs a regular file or a block device"),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
             // A link that leads nowhere may have been planted, and is not followed.
-            Err(_) => (options.read(true).write(true).create_new(true).open(path)?, false),
+            Err(_) => {
+                let new = options.read(true).write(true).create_new(true).open(path)?;
+                // The lock lasts as long as any copy of the descriptor.
+                lock(new.try_clone()?, true)?;
+                (new, false)
+            }
         };
-        Ok(Self { old_bytes: file.seek(SeekFrom::End(0))?, file, is_device, has_changed: false.into() })
+        Ok(Self { old_bytes: true_size(&file)?, version_bytes: bytes, file, is_device, has_changed: false.into() })
     }
 
     async fn mend(self: Arc<Self>, reader: TreeReader, bytes: u64) -> anyhow::Result<u64> {
@@ -174,6 +182,10 @@ impl Target {
         ranges: Vec<Range<u64>>,
         bar: &ProgressBar,
     ) -> anyhow::Result<()> {
+        watched("", || drop_set_id(&self.file)).context("cannot drop its set-id bits")?;
+        if !self.is_device {
+            watched("", || expect_length(&self.file, self.version_bytes)).context("cannot write it out")?;
+        }
         let (runtime, mut writer) = (Handle::current(), SparseWriter::new(self.file.try_clone()?, Destination::Device));
         let (mut flushed, mut unflushed_bytes) = (ranges[0].start, 0);
         for range in ranges {
@@ -200,8 +212,9 @@ impl Target {
         if self.is_device {
             return self.file.sync_all();
         }
-        if self.old_bytes != bytes {
+        if true_size(&self.file)? != bytes {
             self.has_changed.store(true, SeqCst);
+            drop_set_id(&self.file)?;
             self.file.set_len(bytes)?;
         }
         check_written(&self.file)?;

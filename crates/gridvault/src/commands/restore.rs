@@ -12,7 +12,10 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use gridvault_api::{Key, Root};
 use gridvault_client::Client;
-use gridvault_directory::{Browser, Privileges, Progress, RestoreOptions, content, escaped, path_bytes, to_be_deleted};
+use gridvault_directory::{
+    Browser, Deleting, Privileges, Progress, RestoreOptions, Restored, content, escaped, path_bytes,
+};
+use tokio::sync::mpsc::{Receiver, channel};
 
 use super::{
     backup::{report, report_missing},
@@ -41,12 +44,22 @@ pub struct Args {
     #[command(flatten)]
     version: VersionArg,
     /// Also remove what the version lacks, except what its backup left out and what lies in another file system. With
-    /// PATHs, only in those. A version that is incomplete, or does not record what was left out, is refused
+    /// PATHs, which may be no patterns, only in those. A version that is incomplete, or does not record what was left out, is refused
     #[arg(long)]
     delete: bool,
     /// List what --delete would remove, and change nothing
     #[arg(long, requires = "delete")]
     dry_run: bool,
+    /// Let --delete go on in a directory that has none of the version's names, or that holds the one that was backed up
+    // Off by default, since the folder above is easily named by mistake. Turn it on if all names have changed, as by
+    // ransomware (journal 5310).
+    #[arg(long, requires = "delete")]
+    allow_unrelated: bool,
+    /// Also write into a mount that has files, where the backup had no mount [default: restore nothing]
+    // Off by default, since the version may have the old files that the mount covers. Turn it on if a folder has been moved
+    // to a disk of its own (journal 5310).
+    #[arg(long)]
+    into_mounts: bool,
     /// What to do with set-id programs, capabilities and devices [default: keep them if this token wrote the version,
     /// and else restore nothing]
     #[arg(long, value_name = "WHAT")]
@@ -81,11 +94,6 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
     let total_bytes = args.paths.is_empty().then_some(root.bytes);
     let paths = if args.paths.is_empty() { vec![PathBuf::new()] } else { args.paths };
-    let own_folder = Arc::new(OwnFolder { top: args.dir.clone(), config: scope.config.clone() });
-    if args.dry_run {
-        return dry_run(client, &root, &args.dir, &paths, own_folder).await;
-    }
-    let bar = console::bar(total_bytes);
     let privileges = match args.set_id {
         Some(SetId::Keep) => Privileges::Keep,
         Some(SetId::Drop) => Privileges::Drop,
@@ -94,14 +102,27 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         }
         None => Privileges::Refuse,
     };
-    let options = RestoreOptions { privileges, delete: args.delete.then_some(own_folder as _) };
+    let (sender, doomed) = channel(1024);
+    let tell = move |path: &Path| drop(sender.blocking_send(escaped(&path_bytes(path))));
+    let delete = args.delete.then(|| Deleting {
+        own_store: Arc::new(OwnFolder { top: args.dir.clone(), config: scope.config.clone() }),
+        needed: grid.files(&scope.config),
+        allow_unrelated: args.allow_unrelated,
+        dry_run: args.dry_run.then(|| Box::new(tell) as _),
+    });
+    let options = RestoreOptions { privileges, into_mounts: args.into_mounts, delete };
     let restoring = gridvault_directory::restore(client, &root, &args.dir, &paths, options, progress.clone());
+    let restoring = unless_stalled(&args.dir, client.options().timeout, restoring);
+    if args.dry_run {
+        return dry_run(&root, &args.dir, restoring, doomed).await;
+    }
     let restoring = async {
         tokio::select! {
             why = interruption()? => Err(why),
-            restored = unless_stalled(&args.dir, client.options().timeout, restoring) => restored,
+            restored = restoring => restored,
         }
     };
+    let bar = console::bar(total_bytes);
     let restored = console::showing(bar, |bar| bar.set_position(progress.done.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;
@@ -123,29 +144,24 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// `doomed` are the paths that `finding` tells of.
 async fn dry_run(
-    client: &Client,
     root: &Root,
     dir: &Path,
-    paths: &[PathBuf],
-    own: Arc<OwnFolder>,
+    finding: impl Future<Output = anyhow::Result<Restored>>,
+    mut doomed: Receiver<String>,
 ) -> anyhow::Result<()> {
-    let (sender, mut doomed) = tokio::sync::mpsc::channel(1024);
-    let tell = move |path: &Path| drop(sender.blocking_send(escaped(&path_bytes(path))));
-    let finding = unless_stalled(dir, client.options().timeout, to_be_deleted(client, root, dir, paths, own, tell));
     let printing = async {
-        let mut files = 0;
         while let Some(path) = doomed.recv().await {
             console::print(path)?;
-            files += 1;
         }
-        anyhow::Ok(files)
+        Ok(())
     };
-    let (problems, files) = futures::future::try_join(finding, printing)
+    let (Restored { deleted, problems, .. }, ()) = futures::future::try_join(finding, printing)
         .await
         .with_context(|| format!("cannot compare {} with {}", named(root), dir.display()))?;
     let failed = report(&problems);
-    note(format_args!("Would delete {} that {} lacks", count(files, "file"), named(root)));
+    note(format_args!("Would delete {} that {} lacks", count(deleted, "file"), named(root)));
     ensure!(failed == 0, "{} could not be looked into", count(failed, "file"));
     Ok(())
 }

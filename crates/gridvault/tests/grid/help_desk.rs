@@ -157,6 +157,15 @@ fn what_a_backup_could_not_read_does_not_pass_for_absent() {
 }
 
 #[test]
+fn diff_lists_what_neither_backup_could_read() {
+    let script = r#"
+        back_up() { setpriv --bounding-set=-dac_override,-dac_read_search gridvault backup tree in || :; }
+        mkdir -p in/closed; touch in/{locked,notes}; chmod 0 in/{closed,locked}; back_up
+        touch in/{more,new}; chmod 0 in/new; back_up; gridvault diff tree 1 2"#;
+    crate::odd_files::assert_prints(script, "? closed/ ? locked + more ? new");
+}
+
+#[test]
 fn what_is_absent_from_a_folder_whose_attributes_could_not_be_read_is_absent() {
     // Linux cannot list over 64 KiB of names.
     let script = r#"

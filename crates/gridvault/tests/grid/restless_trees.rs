@@ -229,16 +229,16 @@ fn a_file_that_is_saved_by_renaming_in_a_large_folder_is_in_every_version() {
 #[test]
 fn a_folder_that_is_exchanged_while_it_is_read_loses_no_name() {
     let script = r#"
-        mkdir -p site/live; touch site/live/page-{1..1200}
+        mkdir -p site/live; touch site/live/page-{1..2000}
         python3 -c 'if True:
             import ctypes, os, shutil, time
             while True:
                 os.mkdir("stage")
-                for name in os.listdir("site/live"): open(f"stage/{name}", "wb").write(os.urandom(40_000))
+                for name in os.listdir("site/live"): open(f"stage/{name}", "wb").write(os.urandom(50_000))
                 assert ctypes.CDLL(None).renameat2(-100, b"stage", -100, b"site/live", 2) == 0
                 shutil.rmtree("stage"); open("published", "w").close(); time.sleep(0.3)' &
         trap "kill $!" EXIT
         until test -e published; do kill -0 $!; sleep 0.1; done
-        for night in 1 2; do gridvault backup site site --replace --limit 20MiB; gridvault files site | grep -c live/page; done"#;
-    assert_prints(script, "1200 1200");
+        for night in 1 2 3; do gridvault backup site site --replace --limit 20MiB; gridvault files site | grep -c live/page; done"#;
+    assert_prints(script, "2000 2000 2000");
 }

@@ -1,6 +1,10 @@
 //! Restores over what is there: they fetch and write only what differs, resume, and delete only what they may.
 
 mod at_random;
+mod disks;
+mod reach;
+mod refusals;
+mod sparse;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -236,7 +240,7 @@ fn delete_keeps_to_the_named_paths_and_out_of_what_is_or_was_mounted() {
     let script = r#"
         mkdir -p in/{a,b,was,is}; mount -t tmpfs none in/was; touch in/{a,b,was,is}/file; gridvault backup tree in
         mkdir -p out/{a,b,was,is}; mount -t tmpfs -o mode=755 none out/is; touch out/{.,a,b,was,is}/extra
-        gridvault restore tree out a is was --delete; find out -name extra | sort"#;
+        gridvault restore tree out a is was --delete --into-mounts; find out -name extra | sort"#;
     assert_prints(script, "out/b/extra out/extra out/is/extra out/was/extra");
 }
 
@@ -244,7 +248,7 @@ fn delete_keeps_to_the_named_paths_and_out_of_what_is_or_was_mounted() {
 fn delete_spares_the_grid_and_the_cache() {
     let script = r#"
         mkdir in; touch in/file; gridvault backup tree in; mkdir gridvault-fingerprints
-        gridvault restore tree . --delete --dry-run | grep -e ^grid -e ^in"#;
+        gridvault restore tree . --delete --allow-unrelated --dry-run | grep -e ^grid -e ^in"#;
     assert_prints(script, "in/file in");
 }
 
@@ -265,7 +269,7 @@ fn nothing_is_deleted_unless_all_is_restored() {
     let script = r#"
         mkdir in; head -c 9M /dev/urandom >in/thesis; gridvault backup tree in
         new_ext4 small; mkdir small/out; echo only >small/out/thesis.renamed
-        gridvault restore tree small/out --delete || echo $?; ls -A small/out"#;
+        gridvault restore tree small/out --delete --allow-unrelated || echo $?; ls -A small/out"#;
     assert_prints(script, "1 thesis.renamed");
 }
 
@@ -276,7 +280,7 @@ fn delete_does_not_take_another_spelling_for_another_file() {
         return real + "/" + next((name for name in os.listdir(real) if name.lower() == path[1:].lower()), path[1:])"#;
     let script = r#"
         mkdir in; echo 1 >in/readme; gridvault backup tree in; echo 2 >real/README
-        gridvault restore tree view --delete || echo $?; cat real/*"#;
+        gridvault restore tree view --delete --allow-unrelated || echo $?; cat real/*"#;
     assert_prints(&(through_fuse(quirks) + script), "1 1");
 }
 

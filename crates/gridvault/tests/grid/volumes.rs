@@ -13,7 +13,7 @@ fn assert_nights(script: &str, expected: &str) {
 }
 
 #[test]
-fn an_unchanged_tree_is_not_read_again_in_a_new_mount_namespace_or_after_a_reboot() {
+fn an_unchanged_tree_is_not_stored_again_in_a_new_mount_namespace_or_after_a_reboot() {
     let script = r#"
         mkdir in
         for kind in ext4 xfs btrfs; do
@@ -26,8 +26,27 @@ fn an_unchanged_tree_is_not_read_again_in_a_new_mount_namespace_or_after_a_reboo
     assert_nights(script, &["0 0 0 1 2"; 3].join(" "));
 }
 
+/// `fdatasync` saves no times. The power cut is the file system's shutdown without a flush of its journal.
 #[test]
-fn nor_in_a_container_that_hides_the_numbers_of_devices() {
+fn a_write_whose_times_a_power_cut_has_lost_is_backed_up() {
+    let script = r#"
+        mkdir in
+        for way in ext4 xfs 'ext4 --frozen-snapshot'; do
+            set -- $way; key=$1$2; truncate -s 310M image; mkfs.$1 -q image >&2; mount -o loop,lazytime image in
+            head -c 1M /dev/urandom >in/large; echo unpaid >in/small; sleep 0.1; nights 3 $key in $2
+            python3 -c 'if True:
+                import fcntl, os, struct
+                for name in "in/large", "in/small":
+                    file = os.open(name, os.O_WRONLY); os.pwrite(file, b"  paid", 0); os.fdatasync(file)
+                fcntl.ioctl(file, 0x8004587D, struct.pack("I", 2))'
+            umount in; reboot; mount -o loop image in; gridvault backup $key in $2
+            restored $key small; cmp in/large out/large; read_files $key in $2; umount in; rm image
+        done"#;
+    assert_nights(script, &["0 paid 0"; 3].join(" "));
+}
+
+#[test]
+fn an_unchanged_tree_is_not_read_again_in_a_container_that_hides_the_numbers_of_devices() {
     let script = r#"
         new_ext4 in; echo 1 >in/file; sleep 0.1
         for night in 1 2 3; do unshare --mount bash -ec "mount -t tmpfs none /sys/dev/block; read_files all in"; done"#;

@@ -45,8 +45,15 @@ impl Tree {
         let (sender, pieces) = crate::pieces::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         std::thread::spawn(move || runtime.block_on(pieces.try_collect::<Vec<_>>()));
-        let mut source =
-            Source { top, options, sender, totals: Totals::default(), sent_bytes: 0, hashes: Default::default() };
+        let mut source = Source {
+            path: PathBuf::new(),
+            top,
+            options,
+            sender,
+            totals: Totals::default(),
+            sent_bytes: 0,
+            hashes: Default::default(),
+        };
         source.read(&mut inventory, None, &Mutex::default()).unwrap();
         let inventory = source.follow_changes(inventory).unwrap();
         let mut kept = Vec::new();

@@ -13,12 +13,13 @@ use std::{
 
 use anyhow::ensure;
 use nix::{
-    fcntl::{PosixFadviseAdvice, posix_fadvise},
-    libc::{O_EXCL, O_TMPFILE},
+    fcntl::{FcntlArg, PosixFadviseAdvice, fcntl, posix_fadvise},
+    libc::{self, O_EXCL, O_TMPFILE},
 };
 use rustix::{
     fs::{AtFlags, CWD, PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat, statfs, syncfs},
     io::Errno,
+    process::geteuid,
 };
 use tempfile::TempPath;
 
@@ -26,6 +27,7 @@ use super::temporary_names;
 
 /// As in the kernel.
 const MAX_LINKS: usize = 40;
+const SET_ID: u32 = 0o6000;
 
 pub fn is_block_device(about: &Metadata) -> bool {
     about.file_type().is_block_device()
@@ -66,6 +68,52 @@ pub fn open_device(options: &mut OpenOptions, path: &Path, bytes: u64) -> anyhow
     ensure!(bytes <= capacity, "the device holds {capacity} bytes, and the backup has {bytes}; nothing is written");
     device.rewind()?;
     Ok(device)
+}
+
+/// Takes part in QEMU's locking, which `O_EXCL` knows nothing of. There a shared lock on a byte from 100 on says that somebody
+/// uses the disk in some way, and one from 200 on that nobody else may. A file that is only replaced is not used. Returns
+/// what holds the lock.
+pub fn lock(file: File, is_used: bool) -> anyhow::Result<Option<File>> {
+    let bytes = |kind: libc::c_int, Range { start, end }| libc::flock {
+        l_type: kind as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: start,
+        l_len: end - start,
+        l_pid: 0,
+    };
+    let (own, others) = if is_used { (100..300, 100..300) } else { (200..300, 100..200) };
+    let mut found = bytes(libc::F_WRLCK, others);
+    let taken = fcntl(&file, FcntlArg::F_OFD_SETLK(&bytes(libc::F_RDLCK, own)))
+        .and_then(|_| fcntl(&file, FcntlArg::F_OFD_GETLK(&mut found)));
+    let is_busy = match taken {
+        Ok(_) => libc::c_int::from(found.l_type) != libc::F_UNLCK,
+        // Any other error is that of a file system without locks.
+        Err(errno) => matches!(errno, nix::Error::EAGAIN | nix::Error::EACCES),
+    };
+    ensure!(!is_busy, "a machine or another program has it open and locked, so nothing is written; stop that first");
+    Ok(Some(file))
+}
+
+/// Keeps the version's content from running with the rights of the file's owner. The kernel does that only for a writer
+/// other than root.
+pub fn drop_set_id(file: &File) -> io::Result<()> {
+    let about = file.metadata()?;
+    match about.mode() & SET_ID {
+        0 => Ok(()),
+        _ => file.set_permissions(Permissions::from_mode(about.mode() & !SET_ID)).or_else(|refusal| {
+            if refusal.kind() == io::ErrorKind::PermissionDenied && !geteuid().is_root() {
+                Ok(())
+            } else {
+                Err(refusal)
+            }
+        }),
+    }
+}
+
+/// The size that the file has on its server. The kernel may remember another.
+pub fn true_size(mut file: &File) -> io::Result<u64> {
+    gridvault_directory::refresh(file, "".as_ref())?;
+    file.seek(SeekFrom::End(0))
 }
 
 /// Gives the complete file its name, in place of any other file of that name.

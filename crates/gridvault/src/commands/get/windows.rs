@@ -22,6 +22,19 @@ pub fn open_device(_: &mut OpenOptions, _: &Path, _bytes: u64) -> anyhow::Result
     anyhow::bail!("only Linux restores to a device")
 }
 
+/// Windows itself refuses a file that a machine has open.
+pub fn lock(_: File, _is_used: bool) -> anyhow::Result<Option<File>> {
+    Ok(None)
+}
+
+pub fn drop_set_id(_: &File) -> io::Result<()> {
+    Ok(())
+}
+
+pub fn true_size(file: &File) -> io::Result<u64> {
+    Ok(file.metadata()?.len())
+}
+
 /// NTFS logs a name with its file.
 pub fn sync_name(file: &File, _folder: &Path) -> io::Result<()> {
     file.sync_all()

@@ -148,11 +148,13 @@ fn a_restore_with_delete_over_any_edits_gives_what_a_plain_one_does() {
 
         let listed = grid.run(&format!("restore {key} live --delete --dry-run")).succeeds().stdout;
         let listed = String::from_utf8(listed).unwrap();
+        let in_the_way =
+            Vec::from_iter(before.keys().filter(|it| is_folder(&plain.join(it)) && !is_folder(&live.join(it))));
         assert_eq!(look(&live), before, "seed {seed}");
         grid.run(&format!("restore {key} live --delete")).succeeds();
         let (mut after, live_after) = (look(&live), without_links(&live));
-        let gone =
-            BTreeSet::from_iter(before.keys().filter(|it| !after.contains_key(*it)).map(|it| it.to_str().unwrap()));
+        let gone = before.keys().filter(|it| !after.contains_key(*it) || in_the_way.contains(it));
+        let gone = BTreeSet::from_iter(gone.map(|it| it.to_str().unwrap()));
         assert_eq!(BTreeSet::from_iter(listed.lines()), gone, "seed {seed}");
         for path in before.keys().filter(|path| is_left_out(path)) {
             assert_eq!(live_after.get(&live.join(path)), live_before.get(&live.join(path)), "seed {seed}: {path:?}");
