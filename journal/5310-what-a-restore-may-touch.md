@@ -27,3 +27,6 @@ Patterns with `--delete` are refused. To match them against the target would tak
 
 **Cost.** A restore reads the omissions, which is at most one more leaf, and makes two more calls for each folder that exists. A mount that the backup did not enter no longer
 gets the version's mode when it is empty, so a new disk at `/tmp` needs its `chmod`. Versions of 1870718e have no record: their empty mounts and subvolumes are left alone.
+
+**Left open.** To delete first where room is short would destroy what may be the only copy of a file whose restore then fails. To open a user's closed folder would take a change
+that `--dry-run` cannot make, so the two would differ. Both fail aloud, and are [known issues](../docs/known-issues.md).

@@ -263,6 +263,32 @@ def what_cannot_be_read_is_named(folder: Path) -> None:
 
 
 @check
+def a_drive_needs_its_backslash(folder: Path) -> None:
+    write(folder / "drive" / "photo", b"photo")
+    letter = Path(os.environ["WINEPREFIX"]) / "dosdevices" / "p:"
+    letter.symlink_to(folder / "drive")
+    run(WINDOWS, "backup", "drive", "P:\\")
+    write(folder / "drive" / "new", b"new")
+    for words in ["backup"], ["restore"], ["restore", "--delete"], ["restore", "--delete", "--dry-run"]:
+        assert b"current folder" in run(WINDOWS, *words, "drive", "P:", code=1).stderr
+    run(WINDOWS, "restore", "drive", "P:\\", "--delete")
+    assert os.listdir(folder / "drive") == ["photo"]
+    letter.unlink()
+
+
+@check
+def get_marks_no_file_as_sparse_and_writes_to_nul(folder: Path) -> None:
+    data = dice.randbytes(MIB) + bytes(4 * MIB) + b"end"
+    run(LINUX, "put", "disk", write(folder / "disk", data))
+    # Wine ignores the mark, so only its trace shows the call.
+    tracing = os.environ | {"WINEDEBUG": "-all,trace+file"}
+    trace = subprocess.run(line(WINDOWS, "get", "disk", folder / "got.vhdx"), env=tracing, capture_output=True, check=True).stderr
+    assert b"trace:file" in trace and b"0x000900c4" not in trace
+    assert (folder / "got.vhdx").read_bytes() == data
+    run(WINDOWS, "get", "disk", "NUL")
+
+
+@check
 def a_source_that_fails_stores_nothing(folder: Path) -> None:
     dump = write(folder / "dump", dice.randbytes(3 * MIB))
     for code in "1", "0x100", "0xc0000005":

@@ -55,6 +55,8 @@ pub(crate) fn since_boot() -> std::time::Duration {
 /// Gives a file its length before it is written. XFS reserves room beyond a growing file's end, and keeps that where a later
 /// write skips it. A file system without holes would write the zeros, so only the native ones are told.
 pub fn expect_length(file: &File, bytes: u64) -> io::Result<()> {
+    // A length beyond `ulimit -f` would end the process with a signal.
+    let bytes = bytes.min(largest_file_bytes());
     if FileSystem::of(file).is_native() && file.metadata()?.len() < bytes { file.set_len(bytes) } else { Ok(()) }
 }
 

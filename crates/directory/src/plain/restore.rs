@@ -54,7 +54,7 @@ pub async fn restore(
     RestoreOptions { delete, .. }: RestoreOptions,
     progress: Arc<Progress>,
 ) -> Result<Restored> {
-    let browser = Browser::open(client, root).await?;
+    let (browser, target) = (Browser::open(client, root).await?, &system::anchored(target)?);
     let Prepared { choice, spared, dry_run, .. } = Prepared::new(&browser, root, target, paths, delete).await?;
     let (reader, target, runtime) = (client.open(root), target.to_owned(), Handle::current());
     let fetch = move |ranges| -> Pieces {
@@ -310,7 +310,8 @@ impl Target<'_> {
                     unwatched(|| output.sync_all()).map(|()| output)
                 })?;
                 self.warn(path, system::set(&output, entry));
-                Ok(())
+                // Its name, times and access list have come after its data.
+                unwatched(|| output.sync_all())
             });
             feed.failure.take().map_or(Ok(()), Err)?;
         }

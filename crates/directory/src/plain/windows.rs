@@ -33,6 +33,11 @@ const SECONDS_TO_1970: i64 = 11_644_473_600;
 const TICKS_IN_A_SECOND: i64 = 10_000_000;
 
 pub fn anchored(top: &Path) -> io::Result<PathBuf> {
+    if matches!(top.as_os_str().as_encoded_bytes(), [letter, b':'] if letter.is_ascii_alphabetic()) {
+        let why =
+            format!("to Windows, {0} is that drive's current folder; write {0}\\ for the whole drive", top.display());
+        return Err(io::Error::other(why));
+    }
     security::use_backup_privileges();
     let mut top = files::verbatim(top)?.into_os_string();
     // Without it, the name of a shadow copy is that of a device.
@@ -88,9 +93,11 @@ fn described(thing: &File, marks: Marks, target: Option<Box<[u8]>>) -> Look {
         None if marks.attributes & files::FILE_ATTRIBUTE_DIRECTORY != 0 => (Kind::Directory, 0o700),
         None => {
             // A program can keep a file's times from moving, or write through a mapping. The journal notes that too.
-            let inode = marks.index ^ files::last_change_number(thing).map_or(0, |it| xxh3_64(&it.to_le_bytes()));
-            let file =
-                crate::File { bytes: marks.bytes, stamp: Some(Stamp { inode, ..identity }), ..Default::default() };
+            let record = files::last_change_number(thing);
+            let inode = marks.index ^ record.map_or(0, |it| xxh3_64(&it.to_le_bytes()));
+            // Without a journal, every file's record is 0.
+            let stamp = (record != Some(0)).then_some(Stamp { inode, ..identity });
+            let file = crate::File { bytes: marks.bytes, stamp, ..Default::default() };
             (Kind::File(file), if marks.attributes & files::FILE_ATTRIBUTE_READONLY == 0 { 0o600 } else { 0o400 })
         }
     };

@@ -42,7 +42,7 @@ pub const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// A block device, or a file, which is sparse and appears only when it is complete [default: stdout]
+    /// A block device, or a file, which is sparse on Linux, and appears only when it is complete [default: stdout]
     file: Option<PathBuf>,
     #[command(flatten)]
     version: VersionArg,
@@ -97,7 +97,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path, timeout: Duration)
     if old.as_ref().is_some_and(is_block_device) {
         return to_device(download, bytes, path).await.with_context(cannot_write);
     }
-    if old.as_ref().is_some_and(|old| !old.is_file()) {
+    if old.as_ref().is_some_and(|old| !old.is_file()) || cfg!(windows) && path.as_os_str().eq_ignore_ascii_case("NUL") {
         // A character device or a pipe is written in place, and not replaced.
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
         return copy(download, bytes, file, Destination::Stream).await.map(drop);

@@ -49,10 +49,9 @@ pub fn publish(_: &File, partial: Option<TempPath>, _folder: &Path, target: &Pat
     fs::rename(&partial, target).map(|()| partial.disable_cleanup(true))
 }
 
+/// It is not marked as sparse, since Windows attaches no virtual disk that is.
 pub fn partial_file(folder: &Path, is_private: bool) -> io::Result<(File, Option<TempPath>)> {
     let (file, path) = temporary_names().make_in(folder, |path| security::create_file(path, is_private))?.into_parts();
-    // Otherwise the zeros that are skipped take space.
-    let _ = files::make_sparse(&file);
     Ok((file, Some(path)))
 }
 
