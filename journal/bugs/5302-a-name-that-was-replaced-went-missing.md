@@ -20,3 +20,6 @@ backup kept 574 of its 2,000 files. A file that was saved by `rename` in a large
 **Cost.** A tree that stands still pays nothing. A rescan makes five more calls for each folder, and two for each level above it.
 
 **Tests.** `directory/src/source/linux/tests/replaced.rs` exchanges folders at seeded moments of the scans. `grid/restless_trees.rs` has both cases on real processes.
+
+**The first fix missed the top itself,** as a test of it on real processes found: 1,074 of 3,000 files were left. Each rescan now checks that the given path still leads to the open top, and fails the
+backup otherwise. A tree that has lost its place and stands still is stored, as the state that it had. The test is `a_backup_whose_top_is_replaced_and_emptied_stores_nothing`.

@@ -14,3 +14,7 @@ NFS and SMB are now read directly too. Going by the kernel's design, neither fin
 version of a large file unproved though it is right, since a backing file's page stays too.
 
 **Tests.** `a_reading_that_a_mapped_page_leaves_unproved…` in `grid/failing_sources.rs`, and a unit test in `os/uncached.rs`.
+
+**A wrong guess: that last night's reading would keep all such backups expiring.** A test of the fix on real processes found that one open SQLite database on ntfs-3g made every night
+unproved, since its mapped file never gets a first proved reading. A FUSE driver on a block device is now believed as before, since it has no link to lose. On a share, `--allow-changing` accepts
+such a file. To pass a file that no earlier version has was rejected: after one night of `--read-all`, nothing would tell which those are.

@@ -20,7 +20,7 @@ use crate::{
     so_far::SoFar,
     source::{Source, Totals},
     spooled::Spooled,
-    system::{Top, open_top, scan, steps_to_mount_point},
+    system::{Top, leads_to, open_top, scan, steps_to_mount_point},
     trust::{Trust, place_of},
 };
 
@@ -94,9 +94,13 @@ pub struct BackedUp {
 /// Stores the directory at `path` as a new version of `key`.
 pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOptions) -> Result<BackedUp> {
     let path = path.to_owned();
-    let open = move || Ok((watched("", || open_top(&path))?, std::path::absolute(&path).unwrap_or(path)));
-    let (top, path) = blocking(open).await?;
-    let backup = Backup { client, key, path: &path, top: Arc::new(top), options: &options };
+    let open = move || {
+        let (top, absolute) = (open_top(&path)?, std::path::absolute(&path).unwrap_or(path.clone()));
+        // The current folder's own name may lead elsewhere, as when it has been mounted over.
+        Ok((if leads_to(&absolute, &top) { absolute.clone() } else { path }, absolute, top))
+    };
+    let (way, path, top) = blocking(|| watched("", open)).await?;
+    let backup = Backup { client, key, path: &path, way: &way, top: Arc::new(top), options: &options };
     if let Some(root) = &options.put.heal {
         return backup.heal(root).await;
     }
@@ -134,6 +138,8 @@ struct Backup<'a> {
     key: &'a Key,
     /// Absolute, with its links as they were given, since a missing mount may change where they lead.
     path: &'a Path,
+    /// The same, or the path as it was given if only that leads to the top.
+    way: &'a Path,
     top: Arc<Top>,
     options: &'a BackupOptions,
 }
@@ -261,11 +267,10 @@ impl Backup<'_> {
             Ok((
                 Trust::new(&path, &scanned, earlier_trust.as_ref())?,
                 watched("", || steps_to_mount_point(&top)),
-                watched("", || path.canonicalize()).unwrap_or(path),
                 scanned,
             ))
         };
-        let (trust, above, path, mut scanned) = blocking(look).await?;
+        let (trust, above, mut scanned) = blocking(look).await?;
         let mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
@@ -287,7 +292,7 @@ impl Backup<'_> {
         let ((sender, pieces), top, options) = (pieces::channel(), self.top.clone(), self.options.clone());
         let source = Source {
             top,
-            path,
+            path: self.way.into(),
             options,
             sender,
             totals: Totals::default(),

@@ -149,6 +149,12 @@ pub enum Error {
         "{0:?} is a mount with files, and was none in the backup, which may have only what it covers, so nothing is restored; restore other paths, or pass --into-mounts"
     )]
     Mounted(PathBuf),
+    #[error("a machine has {0:?} open as its disk, so nothing is restored; stop it, or restore other paths")]
+    InUse(PathBuf),
+    #[error(
+        "{0:?} is a folder where the version has a file, and holds what --delete spares, so nothing is restored or deleted; move it"
+    )]
+    Occupied(PathBuf),
     #[error("cannot use {0}: {1}")]
     Pattern(String, String),
     #[error(transparent)]
@@ -187,9 +193,11 @@ pub enum Severity {
 impl Problem {
     /// Part of the format, since readers tell by it that a thing's content is all there.
     const ONLY_ATTRIBUTES: &str = "it is stored, but its attributes cannot all be read";
-    /// A warning that makes the version unproved.
-    const UNPROVED: &str = "it may be stored with zeros for data, since another program keeps it in the kernel's cache; \
-                            no older version is deleted for this one";
+    const MAY_HAVE_ZEROS: &str =
+        "it may be stored with zeros for data, since another program keeps it in the kernel's cache";
+    /// The same warning, where it makes the version unproved.
+    const UNPROVED: &str = "it may be stored with zeros for data, since another program keeps it in the kernel's cache, so no \
+                            older version is deleted for this one; leave it out, or accept that with --allow-changing";
 
     fn new(severity: Severity, path: &Path, what: impl ToString) -> Self {
         Self { path: Path::new(".").join(path), what: what.to_string(), severity }

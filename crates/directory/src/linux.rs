@@ -18,6 +18,11 @@ pub(crate) fn scan(top: &Top, options: &BackupOptions) -> std::io::Result<Invent
     crate::scan::scan(top, options, None)
 }
 
+pub(crate) fn leads_to(path: &Path, top: &Top) -> bool {
+    let number = |stat: rustix::fs::Stat| (stat.st_dev, stat.st_ino);
+    rustix::fs::stat(path).is_ok_and(|there| fstat(top).map(number) == Ok(number(there)))
+}
+
 pub(crate) fn open_file(cursor: &mut Cursor, path: &Path) -> Option<fs::File> {
     Some(open_to_read(cursor.enter(path.parent()?).ok()?, path.file_name()?).ok()?.into())
 }

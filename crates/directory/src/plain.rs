@@ -86,6 +86,11 @@ pub(crate) fn origins_of_mounts() -> impl Fn(u64) -> Option<crate::mount_sources
     |_| None
 }
 
+/// A top is only its path.
+pub(crate) fn leads_to(_: &Path, _: &Top) -> bool {
+    true
+}
+
 /// No mount above the top is known, so none is missed.
 pub(crate) fn steps_to_mount_point(_: &Top) -> Option<u8> {
     None

@@ -110,6 +110,7 @@ pub async fn restore(
         };
         let Survey { left_alone, replaced } = destination.survey(&target, into_mounts)?;
         destination.failed.lock().extend(left_alone);
+        destination.refuse_disks_in_use(&target)?;
         // Root gives each directory that it restores to its right owner before it writes there.
         if !geteuid().is_root() {
             destination.refuse_strangers(&target, chosen.clone())?;
@@ -122,10 +123,13 @@ pub async fn restore(
         let deleter = spared.as_ref().map(|it| Deleter::new(&destination.top, &destination.catalog, it, dry_run));
         let mut deleter = deleter.transpose()?;
         if let Some(deleter) = &mut deleter {
+            if let Some(blocked) = deleter.find_the_way(&ranges) {
+                return Err(Error::Occupied(target.join(blocked)));
+            }
             replaced.into_iter().for_each(|index| deleter.note_replaced(&destination.catalog.path(index)));
         }
         if let Some(mut deleter) = deleter.take_if(|_| is_dry_run) {
-            deleter.clear_the_way(&ranges);
+            deleter.clear_the_way();
             deleter.delete_others(&ranges);
             return Ok(Restored { deleted: deleter.deleted, problems: deleter.problems, ..Restored::default() });
         }
@@ -284,7 +288,7 @@ impl Target {
             unwatched(|| threads.install(|| level.par_iter().for_each_init(|| Cursor::leaping(&self.top), step)));
         };
         levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
-        deleter.iter_mut().for_each(|deleter| deleter.clear_the_way(ranges));
+        deleter.iter_mut().for_each(|deleter| deleter.clear_the_way());
         let mut later_names = LaterNames::new();
         links.iter().for_each(|&(index, first)| later_names.entry(first).or_default().push(index));
         let (reader, fingerprinter) = (&client.open(root), Fingerprinter::new(&rand::random::<[u8; 32]>()));

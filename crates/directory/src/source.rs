@@ -7,6 +7,7 @@ use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
 use gridvault_api::Doubt;
 use gridvault_client::{Findings, Piece};
+use gridvault_os::stalls::watched;
 use parking_lot::Mutex;
 
 use crate::{
@@ -30,7 +31,7 @@ pub(crate) const MAX_RESTLESS_NAMED: usize = 10;
 /// Runs on a thread of its own. Each kind of top has its own `run`.
 pub(crate) struct Source<Top> {
     pub top: Arc<Top>,
-    /// The top's absolute path, without links.
+    /// It led to the top when the backup began.
     pub path: PathBuf,
     pub options: BackupOptions,
     pub sender: Sender,
@@ -95,7 +96,7 @@ impl<Top> Source<Top> {
         // An entry that has gone or failed is kept only if the next lies in it.
         let (mut doubtful, mut live) = (None::<Entry>, Live::default());
         self.hashes.lists.without_stale().iter().for_each(|list| live.add(list.clone()));
-        let mut grounds = Grounds::at(&self.path);
+        let mut grounds = Grounds::at(&watched("", || self.path.canonicalize()).unwrap_or_default());
         items.for_each(|path, Item { mut entry, seen }| {
             if entry.is_directory() {
                 grounds.note(path, entry.depth, &seen);

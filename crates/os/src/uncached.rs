@@ -20,7 +20,7 @@ use std::{
 use memmap2::MmapOptions;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Advice, FileType, Stat, fadvise},
+    fs::{Advice, FileType, Stat, fadvise, major},
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
@@ -48,6 +48,8 @@ pub struct UncachedFile {
     direct: Option<DirectReads>,
     /// Only FUSE finishes a short direct read through the cache.
     fuse: Option<FuseReads>,
+    /// FUSE then runs the driver of a local disk, such as ntfs-3g, which has no link that could break off.
+    is_on_a_device: bool,
 }
 
 impl UncachedFile {
@@ -58,7 +60,17 @@ impl UncachedFile {
         let is_a_share = matches!(kind, FileSystem::Fuse | FileSystem::Network | FileSystem::Smb);
         let direct = is_a_share.then(|| DirectReads::begin(&file)).flatten();
         let fuse = (kind == FileSystem::Fuse).then(FuseReads::default);
-        Self { file, bytes, is_read_at_once, has_dontcache: true.into(), absent: Mutex::default(), direct, fuse }
+        let is_on_a_device = major(stat.st_dev) != 0;
+        Self {
+            is_on_a_device,
+            file,
+            bytes,
+            is_read_at_once,
+            has_dontcache: true.into(),
+            absent: Mutex::default(),
+            direct,
+            fuse,
+        }
     }
 
     pub fn of(file: File) -> io::Result<Self> {
@@ -93,7 +105,7 @@ impl UncachedFile {
 
     /// Whether all that has been read is known to be the file's own, and no zeros that the kernel has made up.
     pub fn is_proved(&self) -> bool {
-        self.fuse.as_ref().is_none_or(|fuse| !fuse.is_unproved.load(Relaxed))
+        self.fuse.as_ref().is_none_or(|fuse| self.is_on_a_device || !fuse.is_unproved.load(Relaxed))
     }
 
     /// For an input that can be read only from front to back.

@@ -161,7 +161,8 @@ impl Reader<'_> {
         // Only a proved reading leaves a stamp, so one that is just like the last is proved by that.
         let is_proved = source.is_proved() || is_sound && content.is_some() && content == seen.last_reading;
         if !is_proved {
-            self.output.problems.push(Problem::warning(&directory.join(entry.os_name()), Problem::UNPROVED));
+            let what = if self.options.allow_changing { Problem::MAY_HAVE_ZEROS } else { Problem::UNPROVED };
+            self.output.problems.push(Problem::warning(&directory.join(entry.os_name()), what));
         }
         let stamp = stamp.filter(|_| is_steady && failure.is_none()).map(|(stamp, _)| stamp);
         fresh.file_mut().into_iter().for_each(|file| file.stamp = stamp.or(content).filter(|_| is_sound && is_proved));

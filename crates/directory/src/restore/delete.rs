@@ -8,7 +8,10 @@ use std::{
     ffi::OsStr,
     io,
     ops::Range,
-    os::{fd::OwnedFd, unix::ffi::OsStrExt},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
     path::{Path, PathBuf},
 };
 
@@ -18,7 +21,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::make_writable;
+use super::{make_writable, survey::is_a_disk_in_use};
 use crate::{
     Catalog, Problem,
     boundary::{Glimpse, is_mounted_file, mount_at_a_glimpse},
@@ -36,6 +39,7 @@ pub(crate) struct Deleter<'a> {
     /// The mount of the top.
     home: u64,
     dry_run: Option<DryRun>,
+    in_the_way: Vec<PathBuf>,
     pub deleted: usize,
     pub problems: Vec<Problem>,
 }
@@ -57,7 +61,16 @@ impl<'a> Deleter<'a> {
     ) -> io::Result<Self> {
         let home = ground(top, "".as_ref())?.and_then(|(_, mount)| mount);
         let home = home.ok_or_else(|| io::Error::other("--delete needs Linux 5.8, to tell where mounts are"))?;
-        Ok(Self { cursor: Cursor::new(top), catalog, spared, home, dry_run, deleted: 0, problems: Vec::new() })
+        Ok(Self {
+            cursor: Cursor::new(top),
+            catalog,
+            spared,
+            home,
+            dry_run,
+            in_the_way: Vec::new(),
+            deleted: 0,
+            problems: Vec::new(),
+        })
     }
 
     /// Counts a file that has the name of one of the version's directories. The restore itself removes it.
@@ -66,19 +79,25 @@ impl<'a> Deleter<'a> {
         self.deleted += 1;
     }
 
-    /// Empties the directories that have the names of the version's files, so that those can replace them.
-    pub fn clear_the_way(&mut self, chosen: &[Range<usize>]) {
+    /// Finds the directories that have the names of the version's files, and changes nothing. Returns the first that could
+    /// not be emptied.
+    pub fn find_the_way(&mut self, chosen: &[Range<usize>]) -> Option<PathBuf> {
         for index in self.within_reach(chosen).filter(|&index| !self.catalog.entries()[index].is_directory()) {
             let (path, name) = (self.catalog.path(index), self.catalog.entries()[index].os_name());
-            let above = path.parent().unwrap_or(&path);
-            let is_in_the_way =
-                |cursor: &mut Cursor| Some(Glimpse::of(cursor.enter(above).ok()?, name).ok()?.is_some());
-            if watched(&path, || is_in_the_way(&mut self.cursor)) == Some(true)
-                && !self.spared.exclusions.excludes(above, name.as_ref(), true)
-            {
-                self.empty(&path, &[]);
-            }
+            let glimpse = |cursor: &mut Cursor| Glimpse::of(cursor.enter(path.parent()?).ok()?, name).ok()?;
+            self.in_the_way.extend(watched(&path, || glimpse(&mut self.cursor)).map(|_| path.clone()));
         }
+        let (real, deleted) = (self.dry_run.replace(Box::new(|_| {})), self.deleted);
+        let in_the_way = self.in_the_way.clone();
+        let stays = |path: &PathBuf| self.spared.exclusions.excludes("".as_ref(), path, true) || !self.empty(path, &[]);
+        let blocked = in_the_way.into_iter().find(stays);
+        (self.dry_run, self.deleted) = (real, deleted);
+        blocked
+    }
+
+    /// Empties those directories, so that the files can replace them.
+    pub fn clear_the_way(&mut self) {
+        std::mem::take(&mut self.in_the_way).iter().for_each(|path| _ = self.empty(path, &[]));
     }
 
     /// Removes what the chosen directories hold and the version does not.
@@ -142,8 +161,8 @@ impl<'a> Deleter<'a> {
         Ok(if self.spared.own_store.is_at(path, &names) { Err("it is the grid") } else { Ok((directory, names)) })
     }
 
-    /// Removes all from a directory but the sorted names that are `wanted`.
-    fn empty(&mut self, top: &Path, wanted: &[&[u8]]) {
+    /// Removes all from a directory but the sorted names that are `wanted`. Returns whether nothing else is left.
+    fn empty(&mut self, top: &Path, wanted: &[&[u8]]) -> bool {
         // Each directory is visited, and once more when all that it holds has been.
         let (mut to_do, mut holding) = (vec![(top.to_owned(), false)], HashSet::<PathBuf>::new());
         while let Some((path, is_visited)) = to_do.pop() {
@@ -169,6 +188,7 @@ impl<'a> Deleter<'a> {
                 holding.extend(if is_visited { path.parent().map(PathBuf::from) } else { Some(path) });
             }
         }
+        !holding.contains(top)
     }
 
     /// Removes the files in a directory, and adds its directories to `to_do`. Returns whether nothing else is left.
@@ -230,6 +250,8 @@ impl<'a> Deleter<'a> {
             Verdict::Stays
         } else if entry.is_directory() {
             Verdict::Depends
+        } else if is_a_disk_in_use(directory.as_fd(), name) {
+            return Err(io::Error::other("a machine has it open as its disk"));
         } else {
             Verdict::Goes
         })

@@ -3,13 +3,29 @@
 //! The version has a stand-in for such a directory: an empty one, or what a mount covered. That says nothing of what the
 //! real one holds, or of whom it lets in. A mount may hang, so one that is left alone is not even opened.
 
-use std::{ops::Range, path::Path};
+use std::{ffi::OsStr, ops::Range, os::fd::BorrowedFd, path::Path};
 
-use gridvault_os::stalls::watched;
+use gridvault_os::{is_used_by_a_machine, stalls::watched};
+use rustix::fs::{AtFlags, OFlags, Stat, statat};
 
 use crate::{
-    Error, Result, boundary::Glimpse, cursor::Cursor, privacy::is_empty, restoring::LOST_AND_FOUND, target::Target,
+    Error, Result,
+    boundary::Glimpse,
+    cursor::{Cursor, open},
+    metadata::describe,
+    privacy::is_empty,
+    restoring::LOST_AND_FOUND,
+    target::Target,
 };
+
+/// Even an empty image is larger, so smaller files need not be opened.
+const MIN_DISK_BYTES: u64 = 64 << 10;
+
+pub(super) fn is_a_disk_in_use(directory: BorrowedFd, name: &OsStr) -> bool {
+    let may_be_a_disk = |stat: Stat| describe(&stat).file().is_some_and(|file| file.bytes >= MIN_DISK_BYTES);
+    statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(may_be_a_disk)
+        && open(directory, name, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY).is_ok_and(is_used_by_a_machine)
+}
 
 /// By the indexes of the entries.
 #[derive(Default)]
@@ -53,6 +69,22 @@ impl Target {
             }
         }
         Ok(survey)
+    }
+
+    /// A machine would run on in a file without a name, and lose all that it writes from then on.
+    pub(super) fn refuse_disks_in_use(&self, target: &Path) -> Result<()> {
+        let mut cursor = Cursor::leaping(&self.top);
+        for (index, entry) in self.catalog.entries().iter().enumerate().take_while(|_| self.kept_mode.is_some()) {
+            if entry.file().is_some_and(|file| file.bytes >= MIN_DISK_BYTES) {
+                let path = self.catalog.path(index);
+                let mut ask =
+                    || self.locate(&mut cursor, index).is_ok_and(|(above, _)| is_a_disk_in_use(above, entry.os_name()));
+                if watched(&path, &mut ask) {
+                    return Err(Error::InUse(target.join(path)));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the next restore would leave this directory alone, once this one has made it.

@@ -8,6 +8,7 @@ use std::{
     time::SystemTime,
 };
 
+use gridvault_os::stalls::watched;
 use parking_lot::Mutex;
 
 use super::{MAX_RESTLESS_NAMED, MAX_SCANS, Source, Totals};
@@ -16,6 +17,7 @@ use crate::{
     cursor::Cursor,
     inventory::{Age, Inventory, State},
     items::Item,
+    linux::leads_to,
     metadata::describe_stamp,
     mount_points,
     moves::{Inode, Moved, Moves, wait_for_reports_along},
@@ -136,14 +138,17 @@ impl Source<OwnedFd> {
     fn scan_again(&mut self, mut inventory: Inventory, moves: &Moves) -> Result<(Inventory, bool)> {
         let scanned = SystemTime::now();
         let later = scan(&self.top, &self.options, Some(moves))?;
-        if rustix::fs::fstat(&self.top).map_err(io::Error::from)?.st_nlink == 0 && is_only_a_top(&later)? {
-            return Err(io::Error::other("the directory itself was deleted during the backup").into());
-        }
         inventory.doubt(&moves.take_reused_numbers())?;
         let (earlier, mut inventory) = (inventory.items.clone(), inventory.merge(later)?);
         // These files may have been written since their file system was synced, so they get no stamps.
         self.read(&mut inventory, None, &Mutex::default())?;
         inventory.fall_back_on(earlier)?;
+        // What is taken from a tree that has lost its place is not deleted from the one that is meant.
+        if !watched("", || leads_to(&self.path, &self.top)) {
+            return Err(
+                io::Error::other("the directory itself was deleted, moved or replaced during the backup").into()
+            );
+        }
         let stale = inventory.stale_directories(&self.top, scanned, usize::MAX)?;
         wait_for_reports_along(&self.top, &stale);
         Ok((inventory, stale.is_empty()))
@@ -160,11 +165,6 @@ impl Source<OwnedFd> {
         self.read_in_rounds(inventory, first_round, || LinuxRound { top, stamps, links: Default::default() })?;
         Ok(inventory.fail_unmounted(top)?)
     }
-}
-
-fn is_only_a_top(inventory: &Inventory) -> io::Result<bool> {
-    let mut walk = inventory.items.walk();
-    Ok(walk.next()?.and(walk.next()?).is_none())
 }
 
 fn why_uncertain(restless: &BTreeSet<PathBuf>) -> String {

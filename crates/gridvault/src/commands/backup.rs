@@ -33,7 +33,7 @@ pub struct Args {
     // /proc and network mounts out. Nothing was measured, and there is no journal entry.
     #[arg(long, short = 'x')]
     one_file_system: bool,
-    /// Only warn of files and folders that kept changing [default: exit 1, and replace no other version]
+    /// Only warn of files and folders that kept changing, or that a program keeps mapped on a FUSE share [default: exit 1, and replace no other version]
     // Off by default, since such a file may be a mixture, and a moved one missing. Turn it on for a busy tree of which
     // no snapshot can be had (journal 1102 and 1104).
     #[arg(long)]

@@ -242,7 +242,22 @@ fn a_reading_that_a_mapped_page_leaves_unproved_replaces_nothing_unless_it_is_as
         gridvault put one view/file; gridvault backup all view; mapped backup all view --replace
         touch broken; mapped put one view/file --replace 2>said; grep -c 'may have zeros' said
         mapped backup all view --replace; mapped backup all view --replace
-        gridvault get one --version 1 | cmp - real/file; gridvault restore all - file --version 2 | cmp - real/file"#;
+        gridvault get one --version 1 | cmp - real/file; gridvault restore all - file --version 2 | cmp - real/file
+        rm broken; mapped backup all view --replace --read-all --allow-changing; gridvault ls all --versions | wc -l"#;
     let server = through_fuse(quirks).replace("nothreads=True", "nothreads=False, kernel_cache=True");
-    assert_prints(&(server + script), "0 1 1 1 1");
+    assert_prints(&(server + script), "0 1 1 1 1 0 1");
+}
+
+/// ntfs-3g keeps the cache, and a database that is open keeps a file mapped.
+#[test]
+fn a_mapped_file_on_a_local_disk_under_fuse_keeps_no_version_from_being_replaced() {
+    let script = r#"
+        truncate -s 20M image; mkntfs -Fqf image >&2; mkdir disk; device=$(losetup --find --show image)
+        ntfs-3g $device disk; losetup -d $device; trap 'umount -l disk' EXIT; head -c 32K /dev/zero >disk/shared
+        python3 -c 'if True:
+            import mmap, os, subprocess
+            pages = mmap.mmap(os.open("disk/shared", os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[:]
+            for night in range(2): subprocess.check_call("gridvault backup disk disk --replace".split())'
+        gridvault ls disk --versions | wc -l"#;
+    assert_prints(script, "1");
 }

@@ -37,7 +37,7 @@ impl Tree {
     /// Backs up all but `outside`. Calls `change` whenever a directory has been listed and its names are yet to be looked up, with the number of the
     /// scan and the directory's path. Returns the paths that are kept, and those that are named as missing.
     fn back_up(self, change: impl Change) -> (Vec<PathBuf>, Vec<PathBuf>) {
-        let top = Arc::new(open_top(self.0.path()).unwrap());
+        let (top, path) = (Arc::new(open_top(self.0.path()).unwrap()), self.0.path().to_owned());
         let meddler = Meddler { tree: self, scans: Mutex::new(0), change: Box::new(change) };
         let exclusions = Exclusions::new("/".as_ref(), [Pattern::typed("/outside")]).unwrap();
         let options = BackupOptions { own_store: Some(Arc::new(meddler)), exclusions, ..BackupOptions::default() };
@@ -45,15 +45,8 @@ impl Tree {
         let (sender, pieces) = crate::pieces::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         std::thread::spawn(move || runtime.block_on(pieces.try_collect::<Vec<_>>()));
-        let mut source = Source {
-            path: PathBuf::new(),
-            top,
-            options,
-            sender,
-            totals: Totals::default(),
-            sent_bytes: 0,
-            hashes: Default::default(),
-        };
+        let mut source =
+            Source { path, top, options, sender, totals: Totals::default(), sent_bytes: 0, hashes: Default::default() };
         source.read(&mut inventory, None, &Mutex::default()).unwrap();
         let inventory = source.follow_changes(inventory).unwrap();
         let mut kept = Vec::new();

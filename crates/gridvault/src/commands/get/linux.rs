@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::ensure;
 use nix::{
-    fcntl::{FcntlArg, PosixFadviseAdvice, fcntl, posix_fadvise},
-    libc::{self, O_EXCL, O_TMPFILE},
+    fcntl::{PosixFadviseAdvice, posix_fadvise},
+    libc::{O_EXCL, O_TMPFILE},
 };
 use rustix::{
     fs::{AtFlags, CWD, PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, linkat, statfs, syncfs},
@@ -70,27 +70,10 @@ pub fn open_device(options: &mut OpenOptions, path: &Path, bytes: u64) -> anyhow
     Ok(device)
 }
 
-/// Takes part in QEMU's locking, which `O_EXCL` knows nothing of. There a shared lock on a byte from 100 on says that somebody
-/// uses the disk in some way, and one from 200 on that nobody else may. A file that is only replaced is not used. Returns
-/// what holds the lock.
+/// Returns what holds the lock.
 pub fn lock(file: File, is_used: bool) -> anyhow::Result<Option<File>> {
-    let bytes = |kind: libc::c_int, Range { start, end }| libc::flock {
-        l_type: kind as _,
-        l_whence: libc::SEEK_SET as _,
-        l_start: start,
-        l_len: end - start,
-        l_pid: 0,
-    };
-    let (own, others) = if is_used { (100..300, 100..300) } else { (200..300, 100..200) };
-    let mut found = bytes(libc::F_WRLCK, others);
-    let taken = fcntl(&file, FcntlArg::F_OFD_SETLK(&bytes(libc::F_RDLCK, own)))
-        .and_then(|_| fcntl(&file, FcntlArg::F_OFD_GETLK(&mut found)));
-    let is_busy = match taken {
-        Ok(_) => libc::c_int::from(found.l_type) != libc::F_UNLCK,
-        // Any other error is that of a file system without locks.
-        Err(errno) => matches!(errno, nix::Error::EAGAIN | nix::Error::EACCES),
-    };
-    ensure!(!is_busy, "a machine or another program has it open and locked, so nothing is written; stop that first");
+    let is_free = gridvault_os::keep_machines_out(&file, is_used);
+    ensure!(is_free, "a machine or another program has it open and locked, so nothing is written; stop that first");
     Ok(Some(file))
 }
 

@@ -15,7 +15,7 @@ def make(path, kind):
     must("btrfs", "subvolume", "create", path) if kind == "subvolume" else os.mkdir(path)
     if kind == "mount": must("mount", "-t", "tmpfs", "none", path)
 def remove(path):
-    if os.path.ismount(path): run("umount", path)
+    if os.path.ismount(path): run("umount", "--quiet", path)
     shutil.rmtree(path)
 def write(path, text):
     with open(path, "w") as file: file.write(text)
@@ -34,7 +34,7 @@ for seed in range(24):
     old = {path: look(path) for path in folders}
     if way == "snapshot": must("btrfs", "subvolume", "snapshot", "-r", top, f"{top}-snapshot")
     must("gridvault", "backup", key, top + "-snapshot" * (way == "snapshot"), *["-x"] * (way == "-x"))
-    now = {path: dice.choice([kind] * 5 + KINDS) for path, kind in then.items()}
+    now = {path: dice.choice([kind] * 4 + KINDS) for path, kind in then.items()}
     for path in folders:
         if now[path] != then[path]: remove(path), make(path, now[path])
         write(f"{path}/file", "new"); write(f"{path}/extra", "new"); os.chown(path, 1234, 1234); os.chmod(path, 0o700)
@@ -113,9 +113,9 @@ fn a_restore_that_is_killed_at_any_folder_is_finished_by_the_next() {
 fn a_version_that_has_the_draft_of_a_stopped_restore_is_restored() {
     let script = r#"
         mkdir site; head -c 40M /dev/urandom >site/table; gridvault backup site site; head -c 40M /dev/urandom >site/table
-        gridvault restore site site --limit 200KiB & client=$!
-        until compgen -G 'site/.gridvault-*' >&2; do kill -0 $client; sleep 0.02; done; kill $client; wait $client || :
-        gridvault backup site site; gridvault restore site out; diff -r site out; ls -A out | wc -l"#;
+        gridvault restore site site --limit 2MiB & client=$!
+        until test -s site/.gridvault-*; do kill -0 $client; sleep 0.02; done; kill $client; wait $client || :
+        gridvault backup site site; gridvault restore site out --threads 1; diff -r site out; ls -A out | wc -l"#;
     assert_prints(script, "2");
 }
 

@@ -41,3 +41,24 @@ fn a_dry_run_fails_as_the_real_one_would_and_changes_nothing() {
         stat -c %a empty; test -e absent || echo absent"#;
     assert_prints(script, "1 1 755 absent");
 }
+
+#[test]
+fn a_folder_that_cannot_give_way_to_a_file_is_refused_before_it_is_emptied() {
+    let script = r#"
+        mkdir app; touch app/{readme,current}; gridvault backup app app --exclude '*.log'
+        rm app/current; mkdir app/current; touch app/{junk,current/index,current/error.log}
+        for flag in --dry-run ''; do gridvault restore app app --delete $flag || echo $?; done; find app -type f | wc -l"#;
+    assert_prints(script, "1 1 4");
+}
+
+#[test]
+fn the_disk_of_a_running_machine_is_neither_replaced_nor_deleted() {
+    let script = r#"
+        mkdir images; touch images/notes; gridvault backup images images
+        qemu-img create -qf qcow2 images/vda 64M; gridvault backup images images; qemu-io -c 'write 0 1M' images/vda >&2
+        qemu-nbd --persistent --socket $PWD/socket -f qcow2 images/vda & trap "kill $!" EXIT
+        until qemu-img info "nbd+unix://?socket=$PWD/socket" >&2; do kill -0 $!; sleep 0.1; done; ln images/vda same
+        for flags in '' '--delete --dry-run' '--delete --version 1'; do gridvault restore images images $flags || echo $?; done
+        gridvault restore images images notes; stat -c %h same"#;
+    assert_prints(script, "1 1 1 2");
+}
