@@ -248,13 +248,11 @@ fn a_folder_that_is_exchanged_while_it_is_read_loses_no_name() {
 fn a_backup_whose_top_is_replaced_and_emptied_stores_nothing() {
     let script = r#"
         for fate in true 'rm old/page-*'; do
-            rm -rf old new current; mkdir old new; ln -s old current; touch {old,new}/page-{1..9}; head -c 20M /dev/urandom >old/a
-            sleep 0.1; strace -fqq -o calls -P $PWD/old/a -e trace=fstat,newfstatat -e inject=fstat,newfstatat:signal=STOP:when=1 \
-                gridvault backup site current --replace & tracer=$!
-            until grep -qs 'stopped by' calls; do kill -0 $tracer; sleep 0.05; done
-            ln -sfn new current; eval $fate
-            while kill -CONT $(grep -om1 '^[0-9]*' calls); do sleep 0.1; done
-            wait $tracer && echo 0 || echo $?; gridvault files site | grep -c page; rm calls
+            rm -rf old new current; mkdir old new; ln -s old current; touch {old,new}/page-{1..9}; head -c 150M /dev/urandom >old/a
+            gridvault backup site current --replace --limit 20MiB & client=$!
+            until kill -STOP $client; ls -l /proc/$client/fd | grep -q old/a; do kill -CONT $client; sleep 0.05; done
+            ln -sfn new current; eval $fate; kill -CONT $client
+            wait $client && echo 0 || echo $?; gridvault files site | grep -c page
         done"#;
     assert_prints(script, "0 9 1 9");
 }
