@@ -21,7 +21,8 @@ A subvolume covers nothing, so one that is new since the backup is written to, a
 | Refuse a target that holds the backup's path | Alone, it refuses every rollback of `/` from `/.snapshots/1`. |
 | The same, only if that path still exists | It misses the very case in which the folder was lost. |
 | Refuse a target with none of the version's names | Alone, it lets `/usr` be rolled back onto `/`, which shares `bin` and `lib`, and refuses a folder that ransomware has renamed. |
-| **Take the backup's own path. Refuse no common name, and the folder above unless most names agree** | Chosen. |
+| Both, unless most names agree or the path is the backup's own | A test on real processes emptied `/srv` with the backup of a snapshot, whose path lay elsewhere, since both had `logs`. |
+| **The same, but half of the version's names are too few if more are foreign** | Chosen. It is still a guess: two trees that look alike pass. |
 
 Patterns with `--delete` are refused. To match them against the target would take a second walk with all the rules for sparing, and `*` would get round the guard.
 

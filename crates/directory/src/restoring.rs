@@ -185,8 +185,10 @@ impl Spared {
         }
         if others > 0 && others >= common && source.starts_with(target) {
             Err(Error::Unrelated(format!("the backup was made of {}, which lies inside the directory", quoted(source))))
-        } else if others > 0 && common == 0 {
-            Err(Error::Unrelated("the directory has none of the version's names".into()))
+        } else if others > common && 2 * common <= own.len() {
+            let why =
+                format!("the directory has only {common} of the version's {} names, and {others} others", own.len());
+            Err(Error::Unrelated(why))
         } else {
             Ok(())
         }

@@ -11,6 +11,8 @@ use nix::{
     libc,
 };
 
+use crate::is_open_for_writing;
+
 const USES: Range<libc::off_t> = 100..200;
 const FORBIDS: Range<libc::off_t> = 200..300;
 
@@ -23,9 +25,9 @@ pub fn keep_machines_out(file: impl AsFd, is_used: bool) -> bool {
     !matches!(taken, Err(Errno::EAGAIN | Errno::EACCES)) && start_of_a_lock(&file, others).is_none()
 }
 
-/// A lock on the whole file is some other program's.
-pub fn is_used_by_a_machine(file: impl AsFd) -> bool {
-    start_of_a_lock(file, USES).is_some_and(|start| USES.contains(&start))
+/// A lock on the whole file is some other program's. And any reader can take one, so there must be a writer too.
+pub fn is_written_by_a_machine(file: impl AsFd) -> bool {
+    start_of_a_lock(&file, USES).is_some_and(|start| USES.contains(&start)) && is_open_for_writing(&file) != Some(false)
 }
 
 fn start_of_a_lock(file: impl AsFd, within: Range<libc::off_t>) -> Option<libc::off_t> {

@@ -5,7 +5,7 @@
 
 use std::{ffi::OsStr, ops::Range, os::fd::BorrowedFd, path::Path};
 
-use gridvault_os::{is_used_by_a_machine, stalls::watched};
+use gridvault_os::{is_written_by_a_machine, stalls::watched};
 use rustix::fs::{AtFlags, OFlags, Stat, statat};
 
 use crate::{
@@ -24,7 +24,7 @@ const MIN_DISK_BYTES: u64 = 64 << 10;
 pub(super) fn is_a_disk_in_use(directory: BorrowedFd, name: &OsStr) -> bool {
     let may_be_a_disk = |stat: Stat| describe(&stat).file().is_some_and(|file| file.bytes >= MIN_DISK_BYTES);
     statat(directory, name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(may_be_a_disk)
-        && open(directory, name, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY).is_ok_and(is_used_by_a_machine)
+        && open(directory, name, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY).is_ok_and(is_written_by_a_machine)
 }
 
 /// By the indexes of the entries.

@@ -50,7 +50,7 @@ pub struct Args {
     /// List what --delete would remove, and change nothing
     #[arg(long, requires = "delete")]
     dry_run: bool,
-    /// Let --delete go on in a directory that has none of the version's names, or that holds the one that was backed up
+    /// Let --delete go on in a directory that has few of the version's names, or that holds the one that was backed up
     // Off by default, since the folder above is easily named by mistake. Turn it on if all names have changed, as by
     // ransomware (journal 5310).
     #[arg(long, requires = "delete")]

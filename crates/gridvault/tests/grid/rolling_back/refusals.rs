@@ -10,8 +10,9 @@ fn delete_refuses_a_folder_that_is_not_the_backups() {
         refused other; refused srv
         # A name in common is no proof, nor is it one that the folder itself has gone.
         touch srv/.git; rm -r srv/shop; refused srv; ls srv other
+        touch other/{.git,more}; refused other
         gridvault restore shop other --delete --allow-unrelated; ls other"#;
-    assert_prints(script, "1 1 1 1 1 1 other: letter srv: mail wiki index");
+    assert_prints(script, "1 1 1 1 1 1 other: letter srv: mail wiki 1 1 index");
 }
 
 #[test]
@@ -61,4 +62,16 @@ fn the_disk_of_a_running_machine_is_neither_replaced_nor_deleted() {
         for flags in '' '--delete --dry-run' '--delete --version 1'; do gridvault restore images images $flags || echo $?; done
         gridvault restore images images notes; stat -c %h same"#;
     assert_prints(script, "1 1 1 2");
+}
+
+#[test]
+fn a_readers_lock_holds_no_restore_up() {
+    let script = r#"
+        mkdir tree; head -c 1M /dev/urandom >tree/library; echo good >tree/config; gridvault backup tree tree; echo bad >tree/config
+        python3 -c 'if True:
+            import fcntl, subprocess
+            file = open("tree/library"); fcntl.lockf(file, fcntl.LOCK_SH, 2, 100)
+            subprocess.check_call("gridvault restore tree tree --delete".split())'
+        cat tree/config"#;
+    assert_prints(script, "good");
 }
