@@ -24,11 +24,11 @@ class RollingBack(Feature):
             (key, version), path = rng.choice(names), f"{self.grid.folder}/in-place"
             self.run(rng, "get", key, version, path, "--in-place")
 
-    def run(self, rng: random.Random, op: str, key: str, version: int, path: str, flag: str) -> None:
+    def run(self, rng: random.Random, op: str, key: str, version: int, path: str, *flags: str) -> None:
         def after(code: int, _: bytes) -> dict[str, str]:
             return {} if code else {"hash": digest(Path(path).read_bytes()) if op == "get" else tree_digest(path)}
 
-        arguments = [op, key, path, flag, f"--version={version}"]
+        arguments = [op, key, path, *flags, f"--version={version}"]
         if rng.random() < 0.5:
             command = [BIN, f"--config={self.grid.config()}", *[f"--secret={self.calls.secret}"] * is_sealed(key)]
             with contextlib.suppress(subprocess.TimeoutExpired):
