@@ -36,6 +36,10 @@ for each read: one call where there were two.
 that a third copy was then known to precede. The third went behind its own predecessors. A grid's own order now stands, and a copy that
 cannot fit is a guess. After that, 40,000 seeds passed.
 
+With missing mounts among its draws, one more of 18,000 failed. A version returned to its own grid after an abandonment, while the clocks
+were behind. Its date put it on top as a guess, and a grid that lacked both then took that order for certain. A grid's own higher number now
+decides by itself, and a sync always passes the order of one grid's versions on.
+
 ## The price, and the limits
 
 - A client that restarts, or runs Windows, and fails over while its last backup is not yet copied, leaves its key contested until its

@@ -187,8 +187,12 @@ impl Histories {
     pub fn neighbours_of(&self, root: &Root) -> Neighbours {
         let Some(&place) = self.places.get(&root.id) else { return Neighbours::default() };
         let (root, grid) = (&self.at_source[place], root.first_grid().or(Some(self.source_grid)));
+        // The source takes one of its own that has returned for another grid's. The target does not, and needs its place.
+        let is_kin = |other: &Root| other.first_grid().or(Some(self.source_grid)) == grid;
         let is_older = |there: &Root| match self.places.get(&there.id) {
-            Some(&other) => other < place && !self.at_source[other].may_be_newer_than(root),
+            Some(&other) => {
+                other < place && (is_kin(&self.at_source[other]) || !self.at_source[other].may_be_newer_than(root))
+            }
             None => !root.is_copy() && self.deleted.get(&there.id).is_some_and(|number| *number < root.version),
         };
         let mut candidates = &self.at_target[..];
@@ -203,10 +207,10 @@ impl Histories {
         };
         // The target may have guessed wrongly, and have a newer version before an older one.
         let last_older = self.at_target.iter().rfind(|it| is_older(it)).map(Root::order);
-        let newer = self
-            .shared
-            .range(place + 1..)
-            .find(|&(other, order)| Some(*order) > last_older && !root.may_be_newer_than(&self.at_source[*other]));
+        let newer = self.shared.range(place + 1..).find(|&(other, order)| {
+            let other = &self.at_source[*other];
+            Some(*order) > last_older && (is_kin(other) || !root.may_be_newer_than(other))
+        });
         Neighbours { older: older.unwrap_or_default(), newer: newer.map(|(_, order)| order.1).unwrap_or_default() }
     }
 }

@@ -37,9 +37,9 @@ pub fn as_copy<'a, I: Iterator<Item = &'a Root>>(
                 && copy.time_ms <= other.time_ms
                 && placed_ms(&copy) <= other.arrived_ms.saturating_add(NUMBER_COUNTS_FOR_MS),
         ),
-        None if origin.grid == grid && (other.version > origin.version) == (other.time_ms >= copy.time_ms) => {
-            Some(other.version > origin.version)
-        }
+        // One of this grid's own returns. A higher number was given after its own, or after the rollback that lost it.
+        None if origin.grid == grid && other.version > origin.version => Some(true),
+        None if origin.grid == grid && other.time_ms < copy.time_ms => Some(false),
         _ => other.later_than(&copy),
     };
     // Its own grid's order stands. Where an earlier guess makes another order impossible, the copy's place is a guess too.

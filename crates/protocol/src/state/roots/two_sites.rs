@@ -193,14 +193,19 @@ impl World {
     fn sync(&mut self, source: usize, most: usize, returns: bool) {
         let target = 1 - source;
         self.wake(target);
-        let [at_source, at_target] = [source, target].map(|site| self.versions(site));
-        let mut known = [at_target.clone(), self.list(target, Shelf::DeletedCopies, true)].concat();
+        let mut known = [self.versions(target), self.list(target, Shelf::DeletedCopies, true)].concat();
         known.extend(self.list(target, Shelf::DeletedOriginals, true).into_iter().filter(|_| !returns));
+        self.copy(source, |root| known.iter().all(|it| it.id != root.id), most);
+    }
+
+    fn copy(&mut self, source: usize, is_missing: impl Fn(&&Root) -> bool, most: usize) {
+        let target = 1 - source;
+        let [at_source, at_target] = [source, target].map(|site| self.versions(site));
         let mut histories = Histories::new(source as u64, at_source.clone(), at_target);
         if histories.may_need_tombstones() {
             histories.note_tombstones(&self.list(source, Shelf::DeletedCopies, true));
         }
-        for root in at_source.iter().filter(|root| known.iter().all(|it| it.id != root.id)).take(most) {
+        for root in at_source.iter().filter(is_missing).take(most) {
             let Root { id, version, began_ms, time_ms, .. } = *root;
             let own = Origin { grid: source as u64, id, version, began_ms, time_ms };
             let origin = root.facts.origin.clone().or(Some(own.into()));
@@ -369,4 +374,24 @@ fn r23_no_read_calls_an_older_version_the_newest_and_retention_keeps_what_the_tr
         reached,
         ["a contested version", "a deletion", "a late commit", "a missing mount that nobody has noticed"].into()
     );
+}
+
+#[test]
+fn r23_a_version_that_returns_after_an_abandonment_is_older_than_those_since_whatever_their_dates() {
+    for is_copied_first in [false, true] {
+        let mut world = World::new(2);
+        world.back_up(0, false);
+        world.sync(0, usize::MAX, false);
+        world.abandon(0);
+        (world.boot.0, world.sites[0].error_ms) = (0, -DAY_MS);
+        world.back_up(0, false);
+        world.sync(1, usize::MAX, false);
+        world.abandon(1);
+        if is_copied_first {
+            let [returned, _] = world.versions(0).try_into().unwrap();
+            world.copy(0, |root| root.id != returned.id, usize::MAX);
+        }
+        world.sync(0, usize::MAX, false);
+        assert!(world.read(1));
+    }
 }
