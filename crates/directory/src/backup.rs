@@ -271,7 +271,7 @@ impl Backup<'_> {
             ))
         };
         let (trust, above, mut scanned) = blocking(look).await?;
-        let mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
+        let mut mount_points = mount_points.after_a_look_at(self.path, above, &scanned.volumes);
         let (missing, is_first) = (check_above(&mount_points, above), mount_points.is_first);
         let expected = if missing.is_some() { mount_points.above } else { above };
         scanned.problems.extend(missing);

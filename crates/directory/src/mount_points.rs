@@ -35,6 +35,8 @@ pub(crate) struct Expected {
     /// How many folders above the top the mount point that holds it lies, unless that is `/` or the top itself.
     pub above: Option<u8>,
     origins: Origins,
+    /// Like `above`, for the mount that holds the top now, once its origin has been checked.
+    holder: Option<u8>,
     /// Of a backup by release 0.2.0, which did not record that, but did record the top's volume.
     without_above: Option<Trust>,
     /// The [`gridvault_api::Facts::mounts`] of the earlier backups, and those that they cover. `None` if one has none, or if
@@ -84,7 +86,7 @@ impl Expected {
 
     /// Records as missing each mount that shows a folder beneath its disk. Returns what the root's metadata is to end with.
     /// `above` is that of the mount which holds the top now.
-    pub fn check_origins(&self, scanned: &mut Inventory, above: Option<u8>) -> io::Result<Vec<u8>> {
+    pub fn check_origins(&mut self, scanned: &mut Inventory, above: Option<u8>) -> io::Result<Vec<u8>> {
         let points = self.paths.iter().cloned().chain(self.above.map(path_above)).collect();
         let (next, beneath) = self.origins.check(scanned, &points, above)?;
         for path in beneath {
@@ -93,7 +95,15 @@ impl Expected {
                 if self.paths.contains(&path) { (path, MISSING) } else { (PathBuf::new(), MISSING_ABOVE) };
             scanned.problems.extend([Problem::new(Severity::Gap, &path, what), Problem::warning(&path, why)]);
         }
-        Ok(next.to_bytes())
+        (self.origins, self.holder) = (next, above.or(self.above));
+        Ok(self.origins.to_bytes())
+    }
+
+    /// A name for the mounts that are `present` or missing, and for what they show. It stays the same while one is away.
+    pub fn name_with(&self, problems: &[Problem], present: &HashSet<PathBuf>) -> Vec<u8> {
+        let missing = problems.iter().filter(|problem| problem.what == MISSING).map(|it| relative(it).to_owned());
+        let all = present.iter().cloned().chain(missing).collect();
+        [name_of_all(&all), self.origins.name_of(all.iter().chain(&self.holder.map(path_above)))].concat()
     }
 
     /// If the top's volume is not the one that release 0.2.0 saw, a mount nearer than the one `found` may have failed since.
@@ -112,12 +122,6 @@ impl Expected {
 
 fn name(path: &Path) -> Vec<u8> {
     [b"/", path.as_os_str().as_encoded_bytes(), &[0]].concat()
-}
-
-/// A name for the mounts that are `present` or missing. It stays the same while one is away.
-pub(crate) fn name_with_missing(problems: &[Problem], present: &HashSet<PathBuf>) -> Vec<u8> {
-    let missing = problems.iter().filter(|problem| problem.what == MISSING).map(|it| relative(it).to_owned());
-    name_of_all(&present.iter().cloned().chain(missing).collect())
 }
 
 fn name_of_all(mounts: &HashSet<PathBuf>) -> Vec<u8> {

@@ -56,6 +56,12 @@ impl Origins {
         }
     }
 
+    /// Tells the mounts at these points from others that begin elsewhere. It is empty for whole file systems.
+    pub fn name_of<'a>(&self, points: impl Iterator<Item = &'a PathBuf>) -> Vec<u8> {
+        let origins = points.filter_map(|path| self.0.get_key_value(&hash(path))).filter(|(_, it)| it.depth > 0);
+        Self(origins.map(|(path, origin)| (*path, *origin)).collect()).to_bytes()
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut entries = Vec::from_iter(&self.0);
         entries.sort_by_key(|(_, origin)| origin.depth == 0);

@@ -8,7 +8,7 @@ use futures::{
     TryStreamExt,
     future::{try_join, try_join_all},
 };
-use gridvault_api::{Doubt, Key, Mounts, Root, Steps, Trail};
+use gridvault_api::{Doubt, Facts, Key, Mounts, Root, Steps, Trail};
 use gridvault_client::{Client, Error, Result};
 
 use crate::{
@@ -30,6 +30,30 @@ pub(crate) struct Predecessors {
 impl Predecessors {
     /// For a backup of the directory at `top`. `bases` are those that the grid has offered.
     pub async fn find(client: &Client, key: &Key, top: &Path, options: &BackupOptions, bases: &[Root]) -> Result<Self> {
+        let mut found = Self::last_of_source(client, key, top, options, bases).await?;
+        if !options.put.replace {
+            return Ok(found);
+        }
+        // It deletes all of its key's versions, and those may have mounts that the last backup has never seen.
+        let domain = client.grid_info().await?.domain;
+        let has_mounts = |root: &Root| ready(root.domain == domain && root.facts.may_have_mounts());
+        let mut doomed: Vec<Root> = client.list_one(key, true).try_filter(has_mounts).try_collect().await?;
+        doomed.sort_by_key(Root::order);
+        for root in doomed.into_iter().rev() {
+            if !found.roots.iter().any(|it| it.id == root.id || answers_for(&it.facts, &root.facts)) {
+                found.roots.push(root);
+            }
+        }
+        Ok(found)
+    }
+
+    async fn last_of_source(
+        client: &Client,
+        key: &Key,
+        top: &Path,
+        options: &BackupOptions,
+        bases: &[Root],
+    ) -> Result<Self> {
         let put = &options.put;
         let series = put.series_of(key);
         let (own, steps) =
@@ -149,6 +173,13 @@ impl Predecessors {
     fn has_checked(&self) -> bool {
         self.roots.iter().any(is_checked)
     }
+}
+
+/// Whether a backup that lacks none of the mounts of `later` need not be compared with `earlier`.
+fn answers_for(later: &Facts, earlier: &Facts) -> bool {
+    let names_none = later.mounts.is_none() || later.covered_mounts().is_empty() && !later.may_lack_a_mount();
+    let covers = |mounts| later.mounts == Some(mounts) || later.covered_mounts().contains(&mounts);
+    later.doubt != Some(Doubt::MountUnchecked) && (names_none || earlier.mounts.is_some_and(covers))
 }
 
 /// Whether it is a backup of `top` by a client that noted its place only in its metadata.

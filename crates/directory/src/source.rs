@@ -150,7 +150,7 @@ impl<Top> Source<Top> {
             has_no_dead_bytes: live.gaps(self.sent_bytes).next().is_none(),
             doubt: doubts.into_iter().flatten().max(),
             missing_mounts: mount_points::names_of_missing(&problems, why_unchecked.map(|_| mount_points)),
-            mounts: expected.covered.is_some().then(|| mount_points::name_with_missing(&problems, mount_points)),
+            mounts: expected.covered.is_some().then(|| expected.name_with(&problems, mount_points)),
             covered_mounts: expected.covered.clone().unwrap_or_default(),
             ..Findings::default()
         };

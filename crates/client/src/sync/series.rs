@@ -61,7 +61,7 @@ impl Run<'_> {
         let copies = Vec::from_iter(missing.iter().filter(|root| root.is_copy()));
         let buried = tombstones(self.target, self.to.domain, Shelf::DeletedOriginals, &self.options.prefix, &copies);
         let (returning, missing) = (ids(&buried.await?), ids(missing));
-        let mut roots = as_copied(listed, &missing, &self.from);
+        let mut roots = as_copied(listed, &missing, [&self.from, &self.to]);
         // They come back over their tombstones.
         roots.iter_mut().for_each(|root| root.facts.is_unproved |= returning.contains(&root.id));
         let mut all = self.settings.series(&roots);
@@ -89,7 +89,7 @@ impl Run<'_> {
 /// The target's versions and the `missing` ones, numbered in the order that they would have there.
 ///
 /// A copy counts as on probation only while its original is. The target waits longer, but would delete the same in the end.
-fn as_copied(listed: &Listed, missing: &BTreeSet<VersionId>, from: &GridInfo) -> Vec<Root> {
+fn as_copied(listed: &Listed, missing: &BTreeSet<VersionId>, [from, to]: [&GridInfo; 2]) -> Vec<Root> {
     let mut others = BTreeMap::from_iter(listed.target.iter().map(|root| (root.id, root)));
     let mut copies = Vec::from_iter(listed.source.iter().filter_map(|root| {
         let (there, mut facts) = (others.remove(&root.id), facts_of_copy(root, from));
@@ -99,7 +99,16 @@ fn as_copied(listed: &Listed, missing: &BTreeSet<VersionId>, from: &GridInfo) ->
         }
         (there.is_some() || missing.contains(&root.id)).then(|| Root { facts, ..root.clone() })
     }));
-    let mut others = Vec::from_iter(others.into_values().cloned());
+    // No date decides that a version is not worth copying. One that only the target has counts if it is known to be newer.
+    let mut awaited = BTreeMap::<_, Vec<&Root>>::new();
+    copies.iter().filter(|it| missing.contains(&it.id)).for_each(|it| awaited.entry(&it.key).or_default().push(it));
+    let first = |root: &Root| root.facts.origin.as_ref().map_or((to.grid, root.version), |it| (it.grid, it.version));
+    let follows = |other: &Root, copy: &Root| {
+        let ((its_grid, its_number), (grid, number)) = (first(other), first(copy));
+        its_grid == grid && its_number > number && other.time_ms >= copy.time_ms || other.later_than(copy) == Some(true)
+    };
+    let counts = |other: &&Root| awaited.get(&other.key).is_none_or(|all| all.iter().all(|copy| follows(other, copy)));
+    let mut others = Vec::from_iter(others.into_values().filter(counts).cloned());
     // Each grid's order stands, whatever its dates say. The two are merged by date.
     let mut dated = Vec::new();
     for roots in [&mut copies, &mut others] {

@@ -68,6 +68,17 @@ fn a_new_series_displaces_no_version_with_a_mount_that_it_lacks_and_added_mounts
 }
 
 #[test]
+fn a_new_series_neither_replaces_a_version_with_its_mount_nor_takes_a_folder_beneath_for_that() {
+    let script = r#"
+        mkdir -p disk/db mnt/db srv/db; touch srv/motd mnt/db/pid; mount -t tmpfs none disk; mkdir disk/db; touch disk/db/orders
+        mount --bind disk/db srv/db; gridvault backup web/Tue srv; umount srv/db; mount --bind mnt/db srv/db
+        gridvault backup web/Mon srv --series web/all; gridvault expire web/ --together --keep-last 1 >&2
+        gridvault backup web/Tue srv --series web/all --replace || echo $?
+        gridvault restore web/Tue - db/orders --version 1 && echo kept"#;
+    assert_prints(script, "1 kept");
+}
+
+#[test]
 fn a_backup_whose_key_and_path_are_new_displaces_only_those_with_the_same_mounts() {
     let script = r#"
         night() {

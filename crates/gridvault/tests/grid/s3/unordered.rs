@@ -39,6 +39,18 @@ fn no_command_names_a_newest_version_and_none_expires_until_the_next_backup() {
 }
 
 #[test]
+fn a_sync_leaves_no_version_out_for_its_date_alone() {
+    let (first, second) = two_grids();
+    second.local("down").succeeds();
+    second.shell(&with_clock("-2h", "local up --dir grid")).succeeds();
+    first.run("domain set default --keep-last 1").succeeds();
+    first.run("put db -- echo tuesday").succeeds();
+    second.run("put db -- echo wednesday").succeeds();
+    first.run("--config second.toml sync --to first.toml").succeeds();
+    assert_eq!(first.versions("db"), [1, 2]);
+}
+
+#[test]
 fn the_doubt_ends_with_the_removal_of_either_version() {
     let (first, second) = tuesday_and_wednesday();
     for (grid, left) in [(&first, "wednesday\n"), (&second, "tuesday\n")] {
