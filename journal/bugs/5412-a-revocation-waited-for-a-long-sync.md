@@ -8,4 +8,4 @@
 **Fix.** `sync/revocations.rs` asks at the start, and then beside the run after each `--every`. It needs only the
 supernodes that keep the tokens.
 
-**Test.** `a_revocation_stops_its_twin_while_a_long_sync_runs`.
+**Test.** `a_revocation_and_a_ban_on_plain_text_reach_the_standby_while_a_long_sync_runs`.

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{
-    TryFutureExt, TryStreamExt,
-    future::{ready, try_join},
-};
+use futures::{TryFutureExt, TryStreamExt, future::try_join};
 use gridvault_api::{Key, ListRequest, Root, Serial, Shelf, VersionId};
 
 use crate::{Client, Error, Result, sync::tombstones};
+
+/// How far the standby's clocks may be ahead of the first site's, and raise no doubt.
+const MAX_SKEW_MS: u64 = 60_000;
 
 /// Which versions are compared.
 #[derive(Clone, Copy)]
@@ -26,6 +26,8 @@ pub enum AtStandby {
     Newer(Root),
     /// This client has signed it, and nothing tells whether it is newer than the first site's, which comes second.
     Unordered(Root, Box<Root>),
+    /// This client has signed it, and its date is in the future or against its order. So no time can choose a version.
+    Misdated(Root),
     /// Somebody else has made it, so it does not count.
     Unsigned(Root),
 }
@@ -46,12 +48,11 @@ impl Client {
         among: Among<'_>,
     ) -> Result<BTreeMap<Key, AtStandby>, SiteError> {
         let at = |is_at_standby| move |error| SiteError { is_at_standby, error };
-        let (here, there) =
+        let (mut here, mut there) =
             try_join(self.among(among).map_err(at(false)), standby.among(among).map_err(at(true))).await?;
         let present = BTreeSet::from_iter(here.iter().map(|root| root.id));
         let lacking = Vec::from_iter(there.iter().filter(|root| !present.contains(&root.id)));
         let known = &present | &self.deleted(among, &lacking).await.map_err(at(false))?;
-        let newest_here = BTreeMap::from_iter(here.iter().map(|root| (&root.key, root)));
         let mut bearers = BTreeMap::<_, BTreeSet<_>>::new();
         here.iter().chain(&there).for_each(|root| _ = bearers.entry(root.facts.signature).or_default().insert(root.id));
         // A signature covers no id or date, so another token could store an old version anew with it.
@@ -59,6 +60,17 @@ impl Client {
             true => self.has_signed(root) && bearers[&root.facts.signature].len() == 1,
             false => self.has_signed(root) && root.token == twin,
         };
+        if let Among::Key(key, at_ms) = among
+            && at_ms < u64::MAX
+        {
+            let now_ms = self.time_ms(key).await.map_err(at(false))?;
+            let mut own = there.iter().filter(|root| !known.contains(&root.id) && is_own(root));
+            if let Some(root) = own.find(|root| is_misdated(root, now_ms, &here, &there)) {
+                return Ok([(key.clone(), AtStandby::Misdated(root.clone()))].into());
+            }
+            [&mut here, &mut there].into_iter().for_each(|roots| roots.retain(|root| root.time_ms <= at_ms));
+        }
+        let newest_here = BTreeMap::from_iter(here.iter().map(|root| (&root.key, root)));
         let judge = |of_key: &[Root]| {
             let key = &of_key[0].key;
             Some((key.clone(), judge(newest_here.get(key).copied(), of_key, &known, is_own)?))
@@ -69,9 +81,7 @@ impl Client {
     /// Those of one key are together, the oldest first.
     async fn among(&self, among: Among<'_>) -> Result<Vec<Root>> {
         let mut roots: Vec<Root> = match among {
-            Among::Key(key, at_ms) => {
-                self.list_one(key, true).try_filter(|it| ready(it.time_ms <= at_ms)).try_collect().await?
-            }
+            Among::Key(key, _) => self.list_one(key, true).try_collect().await?,
             Among::Keys(prefix) => self.list(prefix, true).try_collect().await?,
         };
         roots.retain(|root| !root.key.is_reserved());
@@ -94,6 +104,15 @@ impl Client {
         let (originals, copies) = try_join(on(Shelf::DeletedOriginals), on(Shelf::DeletedCopies)).await?;
         Ok(originals.iter().chain(&copies).map(|tombstone| tombstone.id).collect())
     }
+}
+
+/// Whether the first site's time, or the order of the versions at either site, speaks against the date of the standby's `root`.
+fn is_misdated(root: &Root, now_ms: u64, here: &[Root], there: &[Root]) -> bool {
+    let contradicts =
+        |other: &Root, is_later: bool| root.time_ms != other.time_ms && is_later != (root.time_ms > other.time_ms);
+    root.time_ms > now_ms.saturating_add(MAX_SKEW_MS)
+        || here.iter().any(|other| root.counts_later_than(other).is_some_and(|is_later| contradicts(other, is_later)))
+        || there.iter().any(|other| contradicts(other, root.order() > other.order()))
 }
 
 /// `there` are the standby's versions of one key, the oldest first. The first site has, or has deleted, the `known` ones.

@@ -26,6 +26,10 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, Args { key, length, version, domain }: Args) -> anyhow::Result<()> {
     let scope = domain.connect(grid).await?;
+    if let Some(until_ms) = version.newest_until_ms() {
+        let among = gridvault_client::Among::Key(&key, until_ms);
+        scope.refuse_if_behind(grid, among).await.with_context(|| format!("cannot lock {}", shown(&key)))?;
+    }
     let (client, version) = (&scope.client, version.resolve(&scope, &key, false).await?);
     let lock = async {
         let found = scope.look_up(&key, version).await?;

@@ -35,7 +35,7 @@ pub async fn run(grid: &GridArgs, Args { dir, prefix, allow_user, domain }: Args
         scope.config.grant().map(|grant| grant.prefix.clone()).filter(|own| own.starts_with(&prefix)).unwrap_or(prefix);
     // A wrong token or prefix is told now, and not as an I/O error later.
     Walk::new(&scope.client, prefix.clone(), "", 1).partial().next().await.with_context(cannot_mount)?;
-    scope.refuse_if_behind(grid, &prefix).await.with_context(cannot_mount)?;
+    scope.refuse_if_behind(grid, gridvault_client::Among::Keys(&prefix)).await.with_context(cannot_mount)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut hangup = unless_ignored(SignalKind::hangup())?;
     let end = async {

@@ -43,6 +43,11 @@ impl DomainArg {
                 there.version,
                 rfc3339(there.time_ms)
             ),
+            Some((AtStandby::Misdated(root), _)) => bail!(
+                "the standby's {} is dated {}, so a clock was wrong; choose with --version, at either site",
+                named(&root),
+                rfc3339(root.time_ms)
+            ),
             Some((AtStandby::Newer(root), standby)) => {
                 note(format_args!("Reading from the standby, whose {} has yet to be synced back.", named(&root)));
                 grid.has_unused_standby.store(false, Relaxed);
@@ -76,10 +81,9 @@ impl Scope {
         }
     }
 
-    /// For a command that can show only one site. Fails if the first site's newest versions under `prefix` may not be the newest.
-    #[cfg(target_os = "linux")]
-    pub async fn refuse_if_behind(&self, grid: &GridArgs, prefix: &str) -> anyhow::Result<()> {
-        let found = self.ask_both(grid, Among::Keys(prefix)).await?;
+    /// For a command that acts at one site. Fails if the first site's newest versions may not be the newest.
+    pub async fn refuse_if_behind(&self, grid: &GridArgs, among: Among<'_>) -> anyhow::Result<()> {
+        let found = self.ask_both(grid, among).await?;
         match found.iter().find(|(_, it)| !matches!(it, AtStandby::Unsigned(_))) {
             Some((key, _)) => {
                 bail!("the standby has a version of {} that has yet to be synced back; {CHOOSE}", shown(key))
@@ -95,7 +99,9 @@ pub fn merge(mut newest: Vec<Root>, found: &BTreeMap<Key, AtStandby>) -> Vec<(Ro
     let mut all = Vec::from_iter(newest.into_iter().map(|root| (root, false)));
     for found in found.values() {
         match found {
-            AtStandby::Newer(root) | AtStandby::Unordered(root, _) => all.push((root.clone(), true)),
+            AtStandby::Newer(root) | AtStandby::Unordered(root, _) | AtStandby::Misdated(root) => {
+                all.push((root.clone(), true))
+            }
             AtStandby::Unsigned(root) => warn_of_unsigned(root),
         }
     }

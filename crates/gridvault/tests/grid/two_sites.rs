@@ -179,9 +179,10 @@ fn whoever_comes_second_takes_the_domain_that_the_first_has_made_at_the_standby(
 }
 
 #[test]
-fn a_revocation_stops_its_twin_while_a_long_sync_runs() {
+fn a_revocation_and_a_ban_on_plain_text_reach_the_standby_while_a_long_sync_runs() {
     let (first, _second) = two_grids();
     add_client(&first, "db", "write", "acme");
+    add_client(&first, "web", "append", "shop");
     sh(&first, "gridvault put large -- head -c 64M /dev/urandom; gridvault put small -- echo x");
     let log = first.path("sync.log");
     let follow = first.command(&format!("{SETTINGS} --follow --every 200ms --limit 64KiB --json"));
@@ -189,6 +190,8 @@ fn a_revocation_stops_its_twin_while_a_long_sync_runs() {
     wait_until("the run is copying", || fs::read_to_string(&log).unwrap().contains("small"));
     first.run("token revoke db").succeeds();
     wait_until("the twin is stopped", || first.run("--config db.toml put db --standby -- echo junk").code == Some(77));
+    first.run("domain set shop --require-secret").succeeds();
+    wait_until("plain text is refused", || first.run("--config web.toml put web --standby -- echo x").code == Some(77));
     follower.kill().and_then(|()| follower.wait()).unwrap();
     assert!(!fs::read_to_string(&log).unwrap().contains("large"));
 }
@@ -280,6 +283,7 @@ fn a_client_with_a_standby_reads_the_newest_that_it_has_stored_at_either_site() 
     let listed = client("ls --json").json_lines();
     let listed = Vec::from_iter(listed.iter().map(|it| format!("{} {} {}", it["key"], it["domain"], it["at_standby"])));
     assert_eq!(listed, [r#""db" "acme" true"#, r#""etc" "acme" true"#]);
+    assert!(client("lock db --for 1d").exits(1).stderr.contains("--standby"));
     assert!(client("mount mnt").exits(1).stderr.contains("--first-site"));
 
     // Neither a version of another writer counts, nor an older one, nor one that the first site has deleted.
@@ -310,4 +314,18 @@ fn a_client_with_a_standby_reads_the_newest_that_it_has_stored_at_either_site() 
     assert!(client("get db --timeout 5s").exits(75).stderr.contains("--first-site"));
     client("put db -- echo thursday").succeeds();
     assert_eq!(["--first-site", "--version 3"].map(get), ["thursday\n"; 2]);
+}
+
+#[test]
+fn no_time_chooses_a_version_while_the_standby_has_one_from_the_future() {
+    let (first, second) = two_grids();
+    add_client(&first, "db", "append", "acme");
+    second.local("down").succeeds();
+    second.shell(&crate::clocks::with_clock("+2h", "local up --dir grid")).succeeds();
+    sh(
+        &first,
+        "export GRIDVAULT_CONFIG=db.toml; gridvault put db -- echo monday; gridvault put db --standby -- echo tuesday",
+    );
+    let refused = first.shell("gridvault --config db.toml get db --at \"$(date -d 10min '+%F %T')\"").exits(1);
+    assert!(refused.stderr.contains("a clock was wrong"), "{}", refused.stderr);
 }

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridvault_api::{Issued, Sites};
 use gridvault_block::Domain;
 
-use super::{marks::Before, routes::Route};
+use super::routes::Route;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lead {
@@ -24,9 +25,10 @@ pub enum Lead {
     Shared,
 }
 
-pub fn of_each<'a>(before: &Before, routes: &'a [Route]) -> Vec<(&'a Route, Lead)> {
-    let twins = BTreeSet::from_iter(before.target.tokens.iter().filter_map(|token| {
-        let twin = before.target.sites.twins.get(&token.grant.serial).filter(|twin| twin.grid == before.source.grid)?;
+/// `tokens` and `sites` are the target's.
+pub fn of_each<'a>(source_grid: u64, tokens: &[Issued], sites: &Sites, routes: &'a [Route]) -> Vec<(&'a Route, Lead)> {
+    let twins = BTreeSet::from_iter(tokens.iter().filter_map(|token| {
+        let twin = sites.twins.get(&token.grant.serial).filter(|twin| twin.grid == source_grid)?;
         Some((token.grant.domain, twin.is_home))
     }));
     let mut sources = BTreeMap::<Domain, usize>::new();

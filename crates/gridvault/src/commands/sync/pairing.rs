@@ -45,7 +45,7 @@ pub enum Partner<'a> {
     Kin(&'a Identity),
     /// The source holds copies of the target's domain with this number, which has no name.
     Nameless(Domain),
-    /// It has the name, and takes no copies yet.
+    /// It has the name, and neither takes copies yet nor follows another.
     Namesake(&'a Identity),
     Missing,
 }
@@ -102,7 +102,7 @@ impl Domains {
             ([only], [] | [_], _) => Partner::Kin(only),
             ([], [number], None) => Partner::Nameless(*number),
             ([], [], None) => Partner::Missing,
-            ([], [], Some(namesake)) if namesake.salts.len() == 1 => Partner::Namesake(namesake),
+            ([], [], Some(namesake)) if namesake.known_by().len() == 1 => Partner::Namesake(namesake),
             ([], [], Some(_)) => bail!(name_is_taken(name)),
             ([], [_], Some(_)) => bail!(
                 "it holds copies of a domain that has no name at the target any more, and {name} is another domain \
@@ -141,13 +141,16 @@ mod tests {
             domain("acme", &[(SECOND, 1), (FIRST, 1)]),
             domain("ready", &[(SECOND, 2)]),
         ];
-        let target = Domains::new(SECOND, all.clone());
+        let mut target = Domains::new(SECOND, all.clone());
+        target
+            .add(Identity { follows: Some(Salt([3; 16]).of_domain(Domain(7))), ..domain("promised", &[(SECOND, 7)]) });
         for (name, salts, partner) in [
             ("default", &[(FIRST, 0), (SECOND, 2)][..], Some(Partner::Kin(&all[0]))),
             ("renamed", &[(FIRST, 1)], Some(Partner::Kin(&all[1]))),
             ("acme", &[(FIRST, 2)], None),
             ("ready", &[(FIRST, 2)], Some(Partner::Namesake(&all[2]))),
             ("acme", &[(FIRST, 2), (SECOND, 2)], Some(Partner::Kin(&all[2]))),
+            ("promised", &[(FIRST, 2)], None),
             ("new", &[(FIRST, 2)], Some(Partner::Missing)),
             ("lost", &[(FIRST, 2), (SECOND, 9)], Some(Partner::Nameless(Domain(9)))),
             ("ready", &[(FIRST, 2), (SECOND, 9)], None),

@@ -1,19 +1,24 @@
-//! `sync --settings`: stops the writes of the twins whose tokens the source has revoked.
+//! `sync --settings`: stops the writes of the twins whose tokens the source has revoked, and those of plain text.
 //!
 //! It needs only the supernodes that keep the tokens, and goes on beside a run, which may take hours.
 
-use std::{collections::BTreeMap, convert::Infallible};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+};
 
 use anyhow::Context;
 use futures::future::try_join4;
-use gridvault_api::{DEFAULT_DOMAIN, Issued, Serial, SiteCommand};
+use gridvault_api::{DEFAULT_DOMAIN, DomainChange, DomainInfo, Issued, Serial, SiteCommand};
 use tokio::time::sleep;
 
 use super::{
     Args, batches,
+    lead::{self, Lead},
     routes::{Route, Routes},
-    settings::say,
+    settings::{say, set_domains},
 };
+use crate::commands::domain;
 
 pub struct Revocations<'a> {
     pub routes: &'a Routes<'a>,
@@ -63,11 +68,35 @@ impl Revocations<'_> {
         Ok(())
     }
 
+    /// Turns `--require-secret` on in the domains whose first site has done so since the run began.
+    async fn ban_plain_text(&self) -> anyhow::Result<()> {
+        let (source, target) = (&self.routes.source.client, &self.routes.target.client);
+        let strict = |all: BTreeMap<String, DomainInfo>| {
+            BTreeSet::from_iter(all.into_values().filter(|it| it.settings.requires_secret).map(|it| it.number))
+        };
+        let (here, there) = (strict(domain::list(source).await?), strict(domain::list(target).await?));
+        let is_due = |route: &Route| here.contains(&route.own.number) && !there.contains(&route.theirs.number);
+        if !self.chosen.iter().any(is_due) {
+            return Ok(());
+        }
+        let (mut leads, ban) = (
+            lead::of_each(self.source_grid, &target.tokens().await?, &target.sites().await?, self.chosen),
+            DomainChange::RequiresSecret(true),
+        );
+        leads.retain(|(route, lead)| *lead == Lead::Source && is_due(route));
+        set_domains(target, &Vec::from_iter(leads.iter().map(|(route, _)| (route.theirs.number, vec![ban.clone()]))))
+            .await?;
+        leads.iter().for_each(|(route, _)| say(self.args, "setting", &route.partner, &domain::describe(&ban), None));
+        Ok(())
+    }
+
     /// The next run reports a failure that lasts.
     pub async fn keep_copying(&self) -> Infallible {
         loop {
             sleep(self.args.every).await;
-            let _ = self.copy().await;
+            if self.args.settings {
+                let _ = (self.copy().await, self.ban_plain_text().await);
+            }
         }
     }
 }

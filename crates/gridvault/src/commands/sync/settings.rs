@@ -111,7 +111,7 @@ pub async fn copy(
     let (source, target, mut waiting) = (&ends.source.client, &ends.target.client, Waiting::default());
     let names = BTreeMap::from_iter(routes.iter().map(|route| (route.theirs.number, route.partner.as_str())));
     let (mut at_once, mut done, mut shared) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for (route, lead) in lead::of_each(before, routes) {
+    for (route, lead) in lead::of_each(before.source.grid, &before.target.tokens, &before.target.sites, routes) {
         let (number, name) = (route.theirs.number, &route.partner);
         let Some((old, new)) = before.target.domains.get(&number).zip(before.source.domains.get(&route.own.number))
         else {
