@@ -15,6 +15,9 @@ in its place, whose time of access tells whether it tried to read. The pipe with
 stdin unasked. A test of this fix found that `dump | su -c` begins a session too, so one that a shell, `su` or the like has begun is not exempt. Nor is
 one of another user, whose descriptors cannot be seen: cron's `sudo -u backup gridvault put KEY -- ssh ...` needs `</dev/null`.
 
+Python closes a child's unused stdin only after starting it, so on a busy machine some of 900 `put -- echo` saw their pipe end midway, and were unproved. `put` now waits up to half a
+second for an empty pipe's first byte or its end. Each `put` under an ssh whose stdin stays open costs that much.
+
 **What remains.** `dump | ssh host gridvault put KEY -- gzip` looks like an idle ssh if the dump dies before its first byte and before gzip starts. On
 Windows, any pipe that has ended by then passes. An idle pipe whose writer leaves during the command makes the version unproved, with a warning.
 

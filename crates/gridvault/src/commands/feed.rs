@@ -33,7 +33,7 @@ impl Feed {
     pub fn of(arguments: &[OsString], is_spent: bool) -> io::Result<Self> {
         let stdin = match stdio::stdin().ok().filter(|it| !is_spent && About::of(it).is_ok_and(|about| about.is_pipe)) {
             None => Stdin::Harmless,
-            Some(pipe) if has_ended(&pipe) => stand_in_for(&pipe)?.map_or(Stdin::Harmless, Stdin::StandIn),
+            Some(pipe) if ends_at_once(&pipe) => stand_in_for(&pipe)?.map_or(Stdin::Harmless, Stdin::StandIn),
             Some(pipe) => Stdin::Pipe(pipe),
         };
         Ok(Self { stdin, names_a_pipe: arguments.iter().any(names_a_pipe) })
@@ -69,6 +69,15 @@ pub fn has_ended(pipe: &File) -> bool {
     let mut polled = [PollFd::new(pipe, PollFlags::RDHUP)];
     let is_hung_up = rustix::io::retry_on_intr(|| poll(&mut polled, Some(&Timespec::default()))) == Ok(1);
     is_hung_up && rustix::io::ioctl_fionread(pipe) == Ok(0)
+}
+
+/// A program that starts this one with a pipe which it does not use may close that only a moment later.
+#[cfg(target_os = "linux")]
+fn ends_at_once(pipe: &File) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    const GRACE: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000_000 };
+    let _ = poll(&mut [PollFd::new(pipe, PollFlags::IN | PollFlags::RDHUP)], Some(&GRACE));
+    has_ended(pipe)
 }
 
 /// `None` for the pipe with which cron or sshd has begun the session. No dump has failed to fill that one, and a command such as
@@ -120,7 +129,7 @@ pub fn names_a_pipe(argument: &OsString) -> bool {
 }
 
 #[cfg(windows)]
-pub use gridvault_windows::files::pipe_has_ended as has_ended;
+pub use gridvault_windows::files::{pipe_has_ended as ends_at_once, pipe_has_ended as has_ended};
 
 #[cfg(windows)]
 fn stand_in_for(_: &File) -> io::Result<Option<File>> {
