@@ -25,8 +25,12 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags}
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
-/// The record that follows the contents if nothing was left out: two empty lists, a flag, and its length.
-const OMISSIONS_BYTES: u64 = 3 + 8;
+/// The record that follows the contents if nothing was left out: four empty lists, a flag, the path of `in` with its
+/// length, and its own length.
+fn omissions_bytes(grid: &Grid) -> u64 {
+    let path_bytes = grid.path("in").canonicalize().unwrap().as_os_str().len() as u64;
+    5 + path_bytes + (1 + u64::from(path_bytes >= 128)) + 8
+}
 
 /// All that a restore promises, for each path.
 fn survey(top: &Path) -> BTreeMap<PathBuf, String> {
@@ -224,7 +228,7 @@ fn a_version_that_replaces_the_others_holds_no_byte_of_a_deleted_file() {
         let summary = grid.run(&format!("backup home in --json {flags}")).json();
         assert_restores(&grid, "home");
         let (runtime, client, root) = look_up_home(&grid);
-        let stored = runtime.block_on(Encoded::fetch(&client, &root)).unwrap().contents_bytes - OMISSIONS_BYTES;
+        let stored = runtime.block_on(Encoded::fetch(&client, &root)).unwrap().contents_bytes - omissions_bytes(&grid);
         let live: u64 = (0..1000).filter_map(|number| file(number).metadata().ok()).map(|about| about.len()).sum();
         // The files come back right, so any more bytes would be dead ones.
         assert!(flags.is_empty() || stored == live, "{stored} bytes for {live} with {flags}");
@@ -316,7 +320,7 @@ fn with_a_broken_version() -> Grid {
     }
     // The catalog is to outlast the loss.
     let (runtime, client, root) = look_up_home(&grid);
-    let start = runtime.block_on(Encoded::fetch(&client, &root)).unwrap().contents_bytes - OMISSIONS_BYTES;
+    let start = runtime.block_on(Encoded::fetch(&client, &root)).unwrap().contents_bytes - omissions_bytes(&grid);
     let catalog = runtime.block_on(client.get(&root, start..root.bytes).read_to_end()).unwrap();
     let in_catalog = |range: Range<u64>| {
         let from = range.start.checked_sub(start);
