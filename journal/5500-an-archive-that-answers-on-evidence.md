@@ -70,4 +70,9 @@ has its `.backup` file, so a mistyped key deletes nothing.
 
 If somebody deletes the last segments, nothing follows them, and the log ends there. Nor can a token without a standby know what
 another has stored at one. A clone on the same timeline can store a name at the first site while the real server stores it at the
-standby. Until a sync has brought the two together, a recovery takes the clone's, and PostgreSQL ends where the two logs do not fit.
+standby. Until a sync has brought the two together, a recovery takes the clone's, and may even open with rows of both.
+
+A test from the page alone then showed that `current` is not always loud when it is wrong. PostgreSQL 12 has no error for a target
+that is not reached, and a deposed primary may have committed after the moment. The page's advice of `latest` was wrong too. The
+page now asks for 13, and has the timeline named by number. The hook does not check that choice yet. Nor does it look inside a
+segment, for a damaged record or for what follows a fork.
