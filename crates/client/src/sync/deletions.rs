@@ -115,15 +115,17 @@ impl Run<'_> {
         listed.target.iter().for_each(|root| staying.entry(&root.key).or_default().push(root));
         // R25: a series is judged also without the copies that await their source, and without their originals.
         let awaiting = BTreeSet::from_iter(listed.target.iter().filter(|it| it.facts.awaits_source).map(|it| it.id));
-        let going = ids(&doomed.copies);
-        let ends_a_series = self.with_views(&doomed.settings, |views| {
-            let going_on = views.map(|view| (view, BTreeSet::from_iter(listed.source.iter().map(view))));
+        let ended = self.with_views(&doomed.settings, |views| {
+            let backups = || listed.source.iter().filter(|root| is_a_backup(root));
+            let going_on = views.map(|view| (view, BTreeSet::from_iter(backups().map(view))));
             let has_ended = |copy: &Root| going_on.iter().all(|(view, series)| !series.contains(&view(copy)));
-            BTreeSet::from_iter(
-                doomed.copies.iter().filter(|it| Series::may_span_keys(it) && has_ended(it)).map(|it| it.id),
-            )
+            BTreeSet::from_iter(doomed.copies.iter().filter(|it| is_a_backup(it) && has_ended(it)).map(|it| it.id))
         });
-        let may_lack_an_heir = !ends_a_series.is_empty() && self.lacks_a_series(&going, &doomed.settings).await?;
+        let lacking = if ended.is_empty() { Some(Vec::new()) } else { self.lacking_series(doomed, listed).await? };
+        let places = lacking.map(|heirs| BTreeSet::from_iter(heirs.iter().flat_map(places_of)));
+        let may_lack_an_heir = |copy: &Root| {
+            ended.contains(&copy.id) && places.as_ref().is_none_or(|all| places_of(copy).any(|it| all.contains(&it)))
+        };
         let losses = self.with_views(&doomed.settings, |views| {
             let none = BTreeSet::new();
             let without = |left_out| views.map(|view| (view, survivors(listed, left_out, view, &self.from)));
@@ -131,7 +133,7 @@ impl Run<'_> {
             let successors_of = |copy: &Root| -> Result<Vec<&Root>, Spared> {
                 let needed = survivors.iter().filter_map(|(view, all)| all.get(&view(copy)));
                 let found = needed.map(|survivors| survivors.successor_of(copy)).collect::<Option<Vec<_>>>();
-                let found = found.filter(|_| !(may_lack_an_heir && ends_a_series.contains(&copy.id)));
+                let found = found.filter(|_| !may_lack_an_heir(copy));
                 let found = found.ok_or(Synced::Last as Spared)?;
                 let is_in_its_key = |it: &&Root| it.key == copy.key && grade(it).may_displace(grade(copy));
                 match doomed.is_overtaken && Series::may_span_keys(copy) && !found.iter().any(is_in_its_key) {
@@ -147,19 +149,24 @@ impl Run<'_> {
         each(&losses, |loss| self.delete(loss).boxed_local()).await
     }
 
-    /// Whether the source shows a series of which the target is to have no good version, once those that are `going` have gone.
-    /// No key tells what has taken the place of a series that has ended, so it may be that one.
-    async fn lacks_a_series(&self, going: &BTreeSet<VersionId>, theirs: &api::DomainSettings) -> Result<bool> {
-        let listed = self.list(BTreeSet::new()).await?;
-        let is_lacking = self.with_views(theirs, |views| {
-            let survivors = views.map(|view| (view, survivors(&listed, going, view, &self.from)));
+    /// The versions that the source shows, in whose series the target is to have none as good. No key tells what has taken the
+    /// place of a series that has ended, so it may be one of those. `None` if the source cannot be listed.
+    async fn lacking_series(&self, doomed: &Doomed, listed: &Listed) -> Result<Option<Vec<Root>>> {
+        // The digests hide only deleted copies from `listed`, and most mirrors have none.
+        let any = ListRequest { shelf: Shelf::DeletedCopies, limit: 1, ..self.all_versions() };
+        let buried = self.target.list_page(&any).await?;
+        if buried.roots.is_empty() && !buried.more && self.plan(listed).withheld.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        let (listed, going) = (self.list(BTreeSet::new()).await?, ids(&doomed.copies));
+        let lacking = self.with_views(&doomed.settings, |views| {
+            let survivors = views.map(|view| (view, survivors(&listed, &going, view, &self.from)));
             let is_stood_for = |root: &Root| {
                 survivors.iter().any(|(view, all)| all.get(&view(root)).and_then(|it| it.successor_of(root)).is_some())
             };
-            let may_be_an_heir = |root: &Root| Series::may_span_keys(root) && !root.is_a_record();
-            self.plan(&listed).withheld.into_iter().any(|root| may_be_an_heir(root) && !is_stood_for(root))
+            self.plan(&listed).withheld.into_iter().filter(|it| is_a_backup(it) && !is_stood_for(it)).cloned().collect()
         });
-        Ok(is_lacking || !listed.is_complete)
+        Ok(listed.is_complete.then_some(lacking))
     }
 
     async fn delete(&self, Loss { going, successors, spared }: &Loss<'_>) -> Result<()> {
@@ -176,6 +183,16 @@ impl Run<'_> {
         }
         Ok(())
     }
+}
+
+fn is_a_backup(root: &Root) -> bool {
+    !root.is_a_record() && !root.is_delete_marker()
+}
+
+/// A version can take the place of one with which it shares any of these: its bucket, and unless it is an object the domain.
+fn places_of(root: &Root) -> impl Iterator<Item = Option<String>> + use<> {
+    let bucket = root.key.as_str().split_once('/').map(|(bucket, _)| Some(bucket.to_owned()));
+    bucket.into_iter().chain(Series::may_span_keys(root).then_some(None))
 }
 
 fn newest_of_each_key(roots: &[Root]) -> BTreeSet<VersionId> {

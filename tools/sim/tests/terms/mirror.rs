@@ -284,6 +284,27 @@ fn r23_a_mirror_keeps_its_last_copy_if_it_has_removed_an_heir_of_another_day_and
 }
 
 #[test]
+fn r23_a_mirror_keeps_the_last_object_of_a_bucket_in_which_it_has_removed_another() {
+    sites().run(async |first, second| {
+        let mut objects = Vec::new();
+        for name in ["dumps/1", "dumps/2", "other/1"] {
+            let receipt = first.client.store(&key(name), futures::stream::iter([Ok(first.data(100))])).await.unwrap();
+            let facts = gridvault_api::Facts::of(gridvault_api::Kind::Object);
+            let object = gridvault_api::Retention { facts, ..gridvault_api::Retention::of(receipt) };
+            objects.push(first.client.change(&key(name), object).await.unwrap().unwrap());
+        }
+        sync(first, second).await;
+        second.delete(&second.client.look_up(&key("dumps/2"), None).await.unwrap()).await;
+        join(first.delete(&objects[0]), first.delete(&objects[2])).await;
+        let reports = mirror(first, second).await;
+        assert!(
+            matches!(&reports[..], [Synced::Last(kept), Synced::Deleted(_)] if kept.id == objects[0].id),
+            "{reports:?}"
+        );
+    });
+}
+
+#[test]
 fn a_check_of_trees_goes_round_gateways_that_are_down() {
     sites().run(async |first, _| {
         let root = first.add_version("db").await;
