@@ -76,7 +76,6 @@ impl DeviceCheck {
         for now in later_map.supernodes.values().filter(|it| has_moved_on(it)) {
             let has_passed = matches!(outcomes.get(&now.prefix), Some(Ok(Some(_))));
             if !has_passed && later_view.needs_a_self_survey(&later_map, now) {
-                gridvault_protocol::mark("a self-survey that a new term has overtaken");
                 outcomes.insert(now.prefix, Err(StillAtWork));
             } else if !has_passed {
                 outcomes.remove(&now.prefix);
