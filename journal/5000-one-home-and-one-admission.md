@@ -29,6 +29,9 @@ margins still go by the sets of disks that hold each container, which are finer.
   another back for balance, for ever. The property test found that in 4 of 330 seeds.
 - That a home which has only been on probation may lose its slot to any stand-in. Those had no room for it.
 - That a full stand-in should give the slot back to its full home. Each had no room to join, and they took turns once a second.
+- That a home may have its slots back as soon as it is not full. It was not full only because its logs had left, and a nearly full
+  grid ended hundreds of terms a minute with no writes at all. The room for those logs now counts.
+- That a disk which a split has filled needs a stand-in. The split then rewrote the whole slot onto that.
 - That stand-ins are free. While blocks are lost each keeps its log, and they filled a grid of small disks. Such a supernode
   keeps the old rule: a slot leaves a full disk only for one with ample room, and for good.
 

@@ -109,3 +109,16 @@ fn rot_that_a_restore_meets_in_a_stripe_on_a_home_that_has_a_stand_in_is_mended(
     grid.wait(MINUTE);
     assert!(grid.bytes_of(&owner(), "container") > held, "the rot has not been mended");
 }
+
+#[test]
+fn r13_no_slot_goes_back_and_forth_between_a_full_home_and_its_stand_in() {
+    for seed in 1..=3 {
+        let grid = SimGrid::new(seed, small_disks(18));
+        fill(&grid, |_| false);
+        grid.wait(2 * MINUTE);
+        let terms = || Vec::from_iter(grid.map().supernodes.values().map(|supernode| supernode.term));
+        let before = terms();
+        grid.wait(2 * MINUTE);
+        assert_eq!(terms(), before, "seed {seed}");
+    }
+}

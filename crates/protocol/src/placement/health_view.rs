@@ -38,6 +38,7 @@ pub struct HealthView {
     chains: IdMap<Prefix, ChainReport>,
     /// The footprint that a slot of all addresses would have, going by the leaders that have reported.
     footprint_of_all: f64,
+    headroom_of_all: f64,
     /// Likewise, the space that such a slot would take.
     pub(crate) slot_bytes_of_all: f64,
     /// Whether some supernode has 8+4 blocks, or some domain has chosen that.
@@ -46,6 +47,8 @@ pub struct HealthView {
     self_surveyed: BTreeSet<Prefix>,
     /// The disks that the map lists under a node that is up, and that the node does not have, not even as failed.
     pub(super) missing: BTreeSet<Holder>,
+    /// The absent homes that would be full again as soon as they had the logs of their slots back.
+    cramped: BTreeSet<Holder>,
     /// Disks that are reported to work, but whose devices do not answer. What they hold is not counted on.
     pub(crate) unresponsive: BTreeSet<Holder>,
     /// Disks that have recently failed or been slow. They keep their slots, and get others only as a last resort.
@@ -103,8 +106,19 @@ impl HealthView {
         let known = || health_view.chains.values().filter_map(|chain| Some((chain.prefix, chain.contents?)));
         let shares = known().map(|(prefix, _)| prefix.share()).sum::<f64>().max(f64::MIN_POSITIVE);
         let of_all = |size: fn(&Contents) -> u64| known().map(|(_, it)| size(&it) as f64).sum::<f64>() / shares;
-        (health_view.footprint_of_all, health_view.slot_bytes_of_all) =
-            (of_all(Contents::slot_footprint), of_all(Contents::slot_bytes));
+        [health_view.footprint_of_all, health_view.slot_bytes_of_all, health_view.headroom_of_all] =
+            [Contents::slot_footprint, Contents::slot_bytes, Contents::headroom].map(of_all);
+        let mut owed = BTreeMap::<Holder, u64>::new();
+        for supernode in map.supernodes.values() {
+            for home in supernode.slots.iter().filter_map(|slot| slot.absent_owner) {
+                let owed = owed.entry(home).or_default();
+                *owed = owed.saturating_add(health_view.slot_headroom(supernode.prefix));
+            }
+        }
+        let is_cramped = |(home, owed): &(Holder, u64)| {
+            health_view.disk(*home).is_some_and(|disk| disk.used_bytes.saturating_add(*owed) > disk.limit_bytes)
+        };
+        health_view.cramped = owed.into_iter().filter(is_cramped).map(|(home, _)| home).collect();
         let mut contents = health_view.chains.values().filter_map(|chain| chain.contents);
         health_view.uses_parity_four = contents.any(|it| it.parity_four_bytes > 0) || map.domains.has_parity_four();
         health_view
@@ -240,6 +254,18 @@ impl HealthView {
     pub(crate) fn slot_footprint(&self, prefix: Prefix) -> u64 {
         let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
         contents.map_or((self.footprint_of_all * prefix.share()) as u64, |contents| contents.slot_footprint())
+    }
+
+    /// The part of that which a disk needs just to be the slot's owner: for its log, and the room beside that.
+    pub(super) fn slot_headroom(&self, prefix: Prefix) -> u64 {
+        let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
+        let headroom = contents.map_or((self.headroom_of_all * prefix.share()) as u64, |contents| contents.headroom());
+        headroom.saturating_add(headroom / 2)
+    }
+
+    /// Whether the disk is full, or would be with the logs that stand-ins keep for it.
+    pub(crate) fn lacks_room(&self, holder: Holder) -> bool {
+        self.disk(holder).is_some_and(|disk| disk.full) || self.cramped.contains(&holder)
     }
 
     /// At most how many bytes the owner of a slot that has changed hands has yet to get, and their footprint. A stand-in

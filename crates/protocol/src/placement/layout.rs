@@ -108,6 +108,9 @@ pub(super) struct Disk {
     pub room: f64,
     /// The part of `bytes` that is being copied to other disks.
     pub leaving: f64,
+    /// The room for the logs of slots that the disk has just been given, which its report may not show yet.
+    pub joining: f64,
+    /// See [`HealthView::lacks_room`].
     pub is_full: bool,
     /// How many slots have left the disk, and are still being copied from it.
     pub departing: i32,
@@ -165,7 +168,7 @@ impl Layout {
                 let bytes = health_view.disk(holder).map_or(0.0, |disk| disk.used_bytes as f64);
                 let room = health_view.disk(holder).map_or(capacity, |disk| disk.limit_bytes) as f64 - bytes;
                 let (capacity, draining) = (capacity.max(1) as f64, member.membership != Membership::Active);
-                let is_full = health_view.disk(holder).is_some_and(|disk| disk.full);
+                let is_full = health_view.lacks_room(holder);
                 layout.disks.insert(holder, Disk { capacity, bytes, room, is_full, draining, ..Disk::default() });
             }
         }
@@ -225,6 +228,8 @@ impl Layout {
             let (bytes, footprint) = health_view.to_be_copied(supernode, index);
             if let Some(disk) = self.disks.get_mut(&slot.owner) {
                 disk.borrowed += if slot.absent_owner.is_some() { share } else { 0.0 };
+                let survey = health_view.survey(supernode).filter(|it| !it.unjoined.contains(&(index as u8)));
+                disk.joining += survey.map_or(sign * health_view.slot_headroom(supernode.prefix) as f64, |_| 0.0);
                 disk.bytes += sign * bytes as f64;
                 disk.room -= sign * footprint as f64;
             }

@@ -46,8 +46,7 @@ impl HealthView {
 
     /// Whether the slot has a stand-in only because its home is full.
     pub(crate) fn lacks_only_room(&self, slot: &Slot) -> bool {
-        slot.absent_owner.is_some_and(|home| {
-            self.disk(home).is_some_and(|disk| disk.full) && !self.holds_up_writes(home) && !self.is_ailing(home)
-        })
+        slot.absent_owner
+            .is_some_and(|home| self.lacks_room(home) && !self.holds_up_writes(home) && !self.is_ailing(home))
     }
 }

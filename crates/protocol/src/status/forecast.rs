@@ -55,7 +55,7 @@ fn waits_for_absent_owner(map: &Map, health_view: &HealthView, supernode: &Super
     let absent_owner = slot.home();
     let survey = health_view.survey(supernode);
     let is_unreached = survey.is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)));
-    let cannot_return = health_view.disk(absent_owner).is_none_or(|disk| disk.full && slot.absent_owner.is_some());
+    let cannot_return = health_view.disk(absent_owner).is_none() || health_view.lacks_only_room(slot);
     let is_away = (cannot_return || is_unreached) && !health_view.is_gone(map, absent_owner);
     // Containers that have no fragment to spare are repaired without waiting.
     let can_wait = survey.filter(|survey| !survey.spreads.is_empty()).is_none_or(|survey| {

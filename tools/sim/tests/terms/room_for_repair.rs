@@ -29,7 +29,7 @@ fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends
         .unwrap();
     assert!(used <= CAPACITY * 31 / 32, "{used} bytes");
     (0..5).for_each(|_| grid.add_node());
-    grid.wait_until_healthy();
+    grid.wait_for_status(|status| status.health == gridvault_api::Health::Healthy);
     roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
 }
 

@@ -264,7 +264,7 @@ impl Planner<'_> {
     fn can_take(&self, holder: Holder, disk: &Disk, prefix: Prefix) -> bool {
         disk.counts
             && self.health_view.is_trusted(holder)
-            && self.health_view.disk(holder).is_some_and(|report| !report.full)
+            && !disk.is_full
             && disk.has_room_for(self.health_view.slot_footprint(prefix))
     }
 
