@@ -26,8 +26,8 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         let empty = Inventory { joined: true, log_checked: Some(0), log_bytes, ..Inventory::empty(Mount(0)) };
         Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
     });
-    let owner = Holder { node: NodeId(0), disk: DiskId(0) };
-    let slots = std::array::from_fn(|_| Slot::new(owner, None));
+    let owner = |slot: usize| Holder { node: NodeId(slot as u32), disk: DiskId(slot as u64) };
+    let slots = std::array::from_fn(|slot| Slot::new(owner(slot), None));
     let (prefix, start) = (state.prefix, state.position);
     let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
     let mut planner = TaskPlanner {

@@ -288,10 +288,8 @@ impl Planner<'_> {
         let is_stuck = |it: &&Supernode| it.slots.iter().all(|slot| slot.previous_owners.is_empty());
         self.plan.is_overcrowded = !crowded.is_empty();
         if self.plan.is_overcrowded && self.plan.moves.is_empty() && crowded.iter().all(is_stuck) {
-            let all_count =
-                map.nodes.keys().filter(|it| map.is_active(**it)).count() == self.layout.counted_nodes().len();
             let is_possible = crowded.iter().any(|it| excess(it, places.limits) > 0);
-            self.plan.obstacle = Some(if is_possible && all_count { Obstacle::Room } else { Obstacle::Nodes });
+            self.plan.obstacle = Some(if is_possible { Obstacle::Room } else { Obstacle::Nodes });
         }
     }
 

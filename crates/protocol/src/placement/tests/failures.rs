@@ -168,6 +168,7 @@ fn r13_a_slot_that_is_stuck_on_a_full_disk_goes_to_an_added_node_for_good() {
     let owner = grid.first().slots[index].owner;
     grid.disk(owner.node).full = true;
     grid.add(alike(16..18));
+    grid.work();
     grid.fail_over();
     grid.work();
     let health_view = grid.health_view();
