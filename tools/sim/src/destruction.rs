@@ -168,6 +168,7 @@ pub async fn forget_if_overcrowded(user: &User, status: Option<Status>) {
             continue;
         }
         user.grid.world.mark("a dead node that is given up because the others are overcrowded");
-        drop(user.client.execute(AdminCommand::Forget { node: node.name, accept_data_loss: false }).await);
+        // Nothing is left on it, but the remains of an interrupted write would have the grid refuse.
+        drop(user.client.execute(AdminCommand::Forget { node: node.name, accept_data_loss: true }).await);
     }
 }
