@@ -32,6 +32,9 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const OFFERED: std::ops::Range<f64> = 1.0..4.0;
 const OFFER_EVERY: f64 = 10.0;
 const BEAT: Duration = Duration::from_secs(1);
+/// A coordinator whose offer was taken waits this much longer than the others. They all look at fixed intervals, so two
+/// could otherwise win every race, and a third would never get its turn.
+const DEFERS_BY: Duration = LOOK_EVERY.saturating_mul(2);
 
 /// What the active coordinator tells the keeper of its lease.
 #[derive(Default)]
@@ -48,6 +51,8 @@ pub struct Lease {
     /// The coordinator's name, then eight bytes that tell this process from others of that name.
     signature: Bytes,
     just_started: bool,
+    /// Whether it was blind when it last lost the lease.
+    has_given_way: bool,
     /// The revision that this coordinator's last write gave the lease, unless a write has failed since.
     signed: Option<Revision>,
     /// How long the registry took for its latest answers.
@@ -57,12 +62,20 @@ pub struct Lease {
 impl Lease {
     pub fn new(registry: Arc<dyn Registry>, name: &str, incarnation: u64) -> Self {
         let signature = [name.as_bytes(), &incarnation.to_le_bytes()].concat().into();
-        Self { registry, signature, just_started: true, signed: None, round_trips: Default::default() }
+        Self {
+            registry,
+            signature,
+            just_started: true,
+            has_given_way: false,
+            signed: None,
+            round_trips: Default::default(),
+        }
     }
 
     /// Returns with the lease. `answered` is set once the registry has been read.
     pub async fn acquire(&mut self, answered: &AtomicBool, complain: impl Fn(&RegistryError)) {
         let mut seen: Option<(Revision, Instant)> = None;
+        let expires_after = EXPIRES_AFTER + DEFERS_BY * u32::from(self.has_given_way);
         loop {
             if let Ok(lease) = self.read().await.inspect_err(&complain) {
                 answered.store(true, Ordering::Relaxed);
@@ -70,7 +83,7 @@ impl Lease {
                     let since = seen.filter(|(seen, _)| seen == revision).map_or_else(Instant::now, |(_, at)| at);
                     seen = Some((*revision, since));
                     let predecessor = self.just_started && name(holder) == name(&self.signature);
-                    predecessor || *holder == self.signature || since.elapsed() >= self.padded(EXPIRES_AFTER)
+                    predecessor || *holder == self.signature || since.elapsed() >= self.padded(expires_after)
                 });
                 self.just_started = false;
                 if free && self.sign(lease.map(|(revision, _)| revision), &complain).await {
@@ -101,6 +114,7 @@ impl Lease {
             }
             let Ok(lease) = self.read().await.inspect_err(&complain) else { continue };
             if lease.as_ref().is_some_and(|(_, holder)| *holder != self.signature) {
+                self.has_given_way = blind.load(Ordering::Relaxed);
                 return;
             }
             if offered || self.sign(lease.map(|(revision, _)| revision), &complain).await {

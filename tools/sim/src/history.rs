@@ -58,6 +58,8 @@ pub enum Action {
 #[derive(Clone, Debug, Default)]
 pub struct Change {
     pub retains: bool,
+    /// It bears its machine's uptime, so a version that has overtaken it may have it refused (R2).
+    pub is_ordered: bool,
     pub delete: Option<Deletion>,
     pub only_if: Option<Condition>,
     /// The version, unless it is the new one, and when its lock may end. The grid's clocks decide the exact time.
@@ -262,7 +264,7 @@ impl Model {
     fn may_refuse(&self, by: &Grant, change: &Change, why: Refusal) -> bool {
         let extension = change.lock.as_ref().and_then(|(version, end)| Some((self.version(by, (*version)?), end)));
         match why {
-            Refusal::Conflict => self.conflicts(by, change),
+            Refusal::Conflict => self.conflicts(by, change) || (change.is_ordered && self.newest(by).is_some()),
             Refusal::LostBlock => true,
             Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
             // An expired lock may still refuse one attempt. The final checks of the run make sure that locks end.

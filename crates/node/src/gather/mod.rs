@@ -39,6 +39,8 @@ use self::{
 };
 use crate::{budget::rest, rpc::Rpc, shunned::Shunned};
 
+/// A disk that takes longer over a request counts as having a queue: the read would be no quicker at another gateway.
+const QUEUED_AFTER: Duration = Duration::from_secs(1);
 /// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A client's read gives up a holder that answers pings, but shows no progress for this long.
@@ -82,6 +84,9 @@ impl Progress {
     }
 
     pub fn note_time_at_a_disk(&self, time: Duration) {
+        if time > QUEUED_AFTER {
+            self.note_queue();
+        }
         let mut longest = self.at_a_disk.lock();
         *longest = time.max(*longest);
     }

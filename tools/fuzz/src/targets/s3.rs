@@ -39,6 +39,7 @@ static ENDPOINT: LazyLock<(Runtime, SocketAddr)> = LazyLock::new(|| {
             token_key: KEY,
             connect: Box::new(move |_| client.clone()),
             grid: Default::default(),
+            grid_level: Arc::new(gridvault_api::Level::NEWEST.0.into()),
             tls: Default::default(),
             memory_bytes: 1 << 30,
             abandon_after: Duration::MAX,

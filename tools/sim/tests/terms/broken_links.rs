@@ -33,6 +33,23 @@ fn a_node_that_returns_out_of_the_active_coordinators_reach_rejoins() {
     assert!((0..4).any(|_| grid.try_back_up("now", &grid.data(10_000)).is_ok()), "backups failed for two minutes");
 }
 
+/// The other two must not hand the lease to each other for ever.
+#[test]
+fn the_only_coordinator_of_three_that_reaches_a_returning_node_gets_its_turn() {
+    for (seed, reaching) in (1..=4).flat_map(|seed| [0, 1, 2].map(|reaching| (seed, reaching))) {
+        let grid = SimGrid::new(seed, Shape { nodes: 12, coordinators: 3, ..Shape::default() });
+        let (peers, mut others) = (grid.peers(), grid.coordinators());
+        // This keeps all of them blind.
+        grid.cut(&peers[4..5], &others);
+        others.remove(reaching);
+        grid.strike(&peers[5..6], ProcessFault::Kill);
+        grid.wait(Duration::from_secs(2));
+        grid.cut(&peers[5..6], &others);
+        grid.revive(&peers[5..6]);
+        assert_takes_backups(&grid, (seed, reaching));
+    }
+}
+
 #[test]
 fn a_spare_node_that_returns_out_of_the_active_coordinators_reach_stands_in() {
     let (grid, peers, spares) = grid(13, 3);

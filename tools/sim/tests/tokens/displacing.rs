@@ -237,7 +237,7 @@ fn r24_a_removal_waits_for_every_leaders_word_however_old_the_reliance_is() {
         let (grid, acme) = grid_with_an_old_term();
         let [old, new] = ["db/1", "db/2"].map(|key| put(&grid, &acme, key));
         change(&grid, &acme, "db/1", displacement(&old, &[&new])).unwrap();
-        (0..2).filter(|_| epochs_pass).for_each(|_| grid.collect());
+        (0..2).filter(|_| epochs_pass).for_each(|_| drop(grid.carry_out(AdminCommand::Collect { audit: false })));
         grid.wait(Duration::from_secs(600));
         grid.hold(Leg::Request, |_, _: VoidTickets| true);
         let removing = grid.begin_root_as(&grid.peers()[0], acme.clone(), request_on(&grid, &new, Deletion::of(&new)));
