@@ -424,3 +424,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5000 [One home for each slot, and one function that admits its owner](5000-one-home-and-one-admission.md)
 - 5001 [A slow disk is an absent home](5001-a-slow-disk-is-an-absent-home.md)
 - 5310 [What a restore may touch, and what a rollback refuses](5310-what-a-restore-may-touch.md)
+- [4920](4920-checking-the-tests-that-changed.md) Checking the tests that changed after 1870718e
