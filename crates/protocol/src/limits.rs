@@ -35,6 +35,10 @@ pub struct Limits {
     pub stripe_after: std::time::Duration,
     /// A backup of up to this size has a roll call of its own, if it lies on few disks. A larger one shares the next.
     pub own_roll_call_bytes: u64,
+    /// About how fast a tree of deltas is walked on busy hard disks.
+    pub walked_bytes_per_ms: u64,
+    /// Writing or deleting the root of a backup this large counts as a bulk write, and may wait for group commit.
+    pub bulk_root_from_bytes: u64,
     /// In a grid of more nodes than this, a patient listing first asks the coordinator where to look.
     pub list_all_up_to_nodes: usize,
     /// The most that a node lets one token have in flight, of large writes and again of small ones.
@@ -55,6 +59,8 @@ impl Default for Limits {
             stripe_from_bytes: 4 << 20,
             stripe_after: std::time::Duration::from_secs(60),
             own_roll_call_bytes: 32 << 20,
+            walked_bytes_per_ms: 32 << 10,
+            bulk_root_from_bytes: 8 << 20,
             list_all_up_to_nodes: 32,
             write_window_bytes: 32 << 20,
             domains: 1 << 16,

@@ -246,6 +246,7 @@ pub fn contents(records: &[Record]) -> BTreeMap<&'static str, u64> {
             Record::Touch { .. } => "touches",
             record if record.is_a_decision() => "roots",
             Record::Hint { .. } => "hints",
+            Record::Job { .. } => "jobs",
             _ => "others",
         };
         *counts.entry(kind).or_default() += 1;

@@ -139,7 +139,7 @@ impl<'a> Base<'a> {
         Self {
             upload,
             candidates: roots.iter().map(candidate).collect(),
-            cache: Cache::new(upload.client().options.window_bytes, index),
+            cache: Cache::new(upload.client().options, index),
             anchors: Anchors::default(),
             position: Position { candidate: 0, offset },
             stream_bytes: 0,
