@@ -18,6 +18,7 @@ mod large;
 mod levels;
 mod limits;
 mod locks;
+mod lookups;
 mod malformed;
 mod nights;
 mod overload;

@@ -170,6 +170,24 @@ impl SimGrid {
         })
     }
 
+    /// Sends requests to a node's peer port at a steady rate, however long the answers take. Yields how many succeeded.
+    pub fn begin_asking<R: gridvault_wire::Request + 'static>(
+        &self,
+        node: &str,
+        requests: Vec<R>,
+        every: Duration,
+    ) -> JoinHandle<usize> {
+        let node = node.to_owned();
+        self.begin("asker", |user| async move {
+            let (network, node) = (&*user.process.platform().network, &node);
+            let ask = |(number, request): (u32, R)| async move {
+                sleep(every * number).await;
+                usize::from(gridvault_wire::ask(network, node, &request, TIMEOUT).await.is_ok())
+            };
+            join_all((0..).zip(requests).map(ask)).await.into_iter().sum()
+        })
+    }
+
     /// Starts all the writers at once. Until they have finished, others look keys up, make small backups and ask for
     /// the status, each at a steady rate however long the answers take.
     pub fn begin_load(&self, tokens: &[Writers]) -> JoinHandle<Measured> {
