@@ -12,6 +12,8 @@ use crate::{QUORUM, map::Map, report::NodeReport};
 /// A node believes the wall clock with which it started, if that is this near to what the map lets it expect.
 const BELIEVED_WITHIN_MS: u64 = 3_600_000;
 const RECORD_EVERY_MS: u64 = 600_000;
+/// How far a right date can be ahead of the guarded time. That goes on from its last record, and leaders' clocks differ.
+pub const MOST_AHEAD_MS: u64 = RECORD_EVERY_MS + 60_000;
 /// How far an administrator's clock may be from the nodes' clocks that it confirms.
 const CONFIRMED_WITHIN_MS: u64 = 300_000;
 

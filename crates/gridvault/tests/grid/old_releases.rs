@@ -131,8 +131,11 @@ async fn the_dated_versions_of_an_old_grid_are_in_their_trail_once_it_has_settle
     grid.shell("gridvault local up --dir grid && gridvault status --wait 4m").succeeds();
     let reply = grid.gateway().execute(AdminCommand::ReadTrail(Trail::Series("dated/*".parse().unwrap()))).await;
     let Ok(AdminReply::Steps(steps)) = reply else { panic!("{reply:?}") };
-    let keys = std::collections::BTreeSet::from_iter(steps.0.iter().map(|(_, step)| step.key.as_str()));
-    assert_eq!(Vec::from_iter(keys), ["dated/2020-01-01", "dated/2020-01-02", "dated/2020-01-03"]);
+    // The map's record of the time is older than these versions, and the grid goes on from that.
+    let steps =
+        Vec::from_iter(steps.0.iter().map(|(time_ms, step)| (step.key.as_str(), gridvault_api::rfc3339(*time_ms))));
+    let keys = ["dated/2020-01-03", "dated/2020-01-02", "dated/2020-01-01"];
+    assert_eq!(steps, keys.map(|key| (key, "2027-01-10T03:25:24Z".to_owned())));
 }
 
 /// `interrupt COMMAND` starts the grid, and runs the command on its processes as soon as a new checkpoint is being written.

@@ -96,6 +96,8 @@ pub struct Leader {
     popular_blocks: popular::PopularBlocks,
     /// Dates roots and checks locks by the peers' clocks.
     clock: Clock,
+    /// The latest time that this leader has chosen for a step of a trail.
+    last_step_ms: Mutex<u64>,
     /// What the coordinator was last told of the domains' usage.
     told: Mutex<Sums>,
     /// What was last reported, and the position of the state that it describes.
@@ -135,6 +137,7 @@ impl Leader {
             holders_check: SharedCheck::default(),
             popular_blocks: Default::default(),
             clock,
+            last_step_ms: Mutex::default(),
             told: Mutex::default(),
             contents: Mutex::default(),
             retained: Mutex::default(),

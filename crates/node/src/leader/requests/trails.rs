@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gridvault_api::{Error, Homes, Steps};
 use gridvault_block::Address;
 use gridvault_protocol::{
+    clock::MOST_AHEAD_MS,
     manifest::Record,
     state::{Hint, Hints, State, TrailChange},
 };
@@ -46,7 +47,12 @@ impl Leader {
         }
         // A date that wrong clocks have put ahead must not hide the backups that follow.
         let now_ms = self.clock.steady_ms().await?;
-        let time_ms = time_ms.map_or(now_ms.max(newest_ms.unwrap_or(0).saturating_add(1)), |it| it.min(now_ms));
+        let time_ms = time_ms.filter(|it| *it <= now_ms.saturating_add(MOST_AHEAD_MS)).unwrap_or_else(|| {
+            // A token has one step for each time, and another may be on its way to the log.
+            let mut last_ms = self.last_step_ms.lock();
+            *last_ms = now_ms.max(newest_ms.unwrap_or(0).max(*last_ms).saturating_add(1));
+            *last_ms
+        });
         let step = Hint { stem: home, token, time_ms, key: step }.into();
         self.change_trail(home, TrailChange::Step { step, quota_bytes: Hints::quota_bytes(&by) }).await
     }
