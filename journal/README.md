@@ -425,3 +425,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5001 [A slow disk is an absent home](5001-a-slow-disk-is-an-absent-home.md)
 - 5310 [What a restore may touch, and what a rollback refuses](5310-what-a-restore-may-touch.md)
 - [4920](4920-checking-the-tests-that-changed.md) Checking the tests that changed after 1870718e
+- 4930 [The night on separate machines, after the cures](4930-the-night-on-separate-machines-after-the-cures.md)
