@@ -38,6 +38,7 @@ mod silence;
 mod status;
 mod stragglers;
 mod sweeps;
+mod syncs;
 mod tokens;
 mod trails;
 mod wide;

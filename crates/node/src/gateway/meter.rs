@@ -7,11 +7,14 @@ use gridvault_protocol::served::{Calls, Served};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::crowd::Crowd;
+
 #[derive(Default)]
 pub struct Meter {
     served: Mutex<Served>,
     /// Those that the node's leaders have committed.
     pub batches: AtomicU64,
+    pub crowd: Crowd,
 }
 
 /// A call in progress. It counts as failed if it is dropped without [`Self::succeeded`].

@@ -177,7 +177,11 @@ impl Terms {
     }
 
     /// Durably appends one batch: its manifest to the log, and this slot's fragments to their container.
-    pub async fn append(&self, Append { shard, manifest, fragments, pace }: Append) -> Result<FreeSpace, Fault> {
+    pub async fn append(
+        &self,
+        Append { shard, manifest, fragments, pace }: Append,
+        rest: Duration,
+    ) -> Result<FreeSpace, Fault> {
         check_place(&shard, fragments.as_ref().map_or(0, |fragments| fragments.offset))?;
         if manifest.len() > MAX_MANIFEST_BYTES {
             return Err(Fault::Malformed(format!("a manifest of {} bytes could not be read back", manifest.len())));
@@ -225,7 +229,7 @@ impl Terms {
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }
         }
-        self.store.commit_batch(edits, direct_write, pace).await?;
+        self.store.commit_batch(edits, direct_write, pace, rest).await?;
         self.failovers.note_batch(shard.prefix, || self.store.timing().delay);
         let mut status = replica.status.lock();
         status.log.push(link.position, end);

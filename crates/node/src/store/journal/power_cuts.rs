@@ -168,7 +168,7 @@ async fn commit_all(seed: u64, job_time: Duration, limits: Limits) -> Vec<(Image
         let (name, mut edits) = (container(commit), Edit::replace(FileName::Map, vec![commit as u8 + 1]));
         let offset = store.volume.length(name).unwrap_or(0);
         edits.push(Edit::Write { name, offset, bytes: fragments(seed, commit).into() });
-        store.commit_batch(edits, None, Pace::Bulk).await.unwrap();
+        store.commit_batch(edits, None, Pace::Bulk, Duration::ZERO).await.unwrap();
         disk.state.lock().acknowledged += 1;
         let roll = disk.state.lock().roll(150);
         match roll {

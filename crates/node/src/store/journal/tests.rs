@@ -128,7 +128,7 @@ async fn neither_commits_nor_removals_wait_for_a_flush_and_a_replay_brings_no_re
         Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default(), None, Default::default())
             .await
             .unwrap();
-    let commit = |name| store.commit_batch(Edit::replace(name, "abc"), None, gridvault_api::Pace::Prompt);
+    let commit = |name| store.commit_batch(Edit::replace(name, "abc"), None, Pace::Prompt, Duration::ZERO);
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
     *disk.1.lock() = Some(place);
@@ -194,11 +194,11 @@ async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     let disk = disk_in(&folder);
     let (store, _) =
         Store::open(&tasks, disk, None, Limits::default(), Arc::default(), None, Default::default()).await.unwrap();
-    store.commit_batch(Edit::replace(CONTAINER, "a long old file"), None, gridvault_api::Pace::Prompt).await.unwrap();
+    store.commit_batch(Edit::replace(CONTAINER, "a long old file"), None, Pace::Prompt, Duration::ZERO).await.unwrap();
     let draft = store.draft();
     store.volume.write(draft, 0, b"new").unwrap();
     store.install(draft, CONTAINER).await.unwrap();
-    store.commit_batch(Edit::replace_from(CONTAINER, 3, "er"), None, gridvault_api::Pace::Prompt).await.unwrap();
+    store.commit_batch(Edit::replace_from(CONTAINER, 3, "er"), None, Pace::Prompt, Duration::ZERO).await.unwrap();
     tasks.end();
     store.quiesce().await;
     replay(&store.volume, &store.limits).unwrap();
@@ -221,7 +221,8 @@ async fn store_with_tails(folder: &tempfile::TempDir, tasks: &Tasks) -> Arc<Stor
             .commit_batch(
                 vec![Edit::Write { name: CONTAINER, offset, bytes: bytes.into() }],
                 None,
-                gridvault_api::Pace::Prompt,
+                Pace::Prompt,
+                Duration::ZERO,
             )
             .await
             .unwrap();
