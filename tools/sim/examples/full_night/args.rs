@@ -37,6 +37,9 @@ pub struct Args {
     /// Each disk is so many percent full of data that the night never touches
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..100), help_heading = "The night")]
     pub full: u64,
+    /// Afterwards, wait up to so many seconds for the grid to settle, and count the work that it has put off
+    #[arg(long, default_value_t = 0, help_heading = "The night")]
+    pub settle: u64,
     /// Afterwards, restore and compare the last backups of so many clients
     #[arg(long, default_value_t = 20, help_heading = "The night")]
     pub restores: usize,

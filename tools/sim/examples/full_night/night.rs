@@ -67,6 +67,7 @@ pub async fn run(grid: &Arc<Grid>) -> Check<Summary> {
     }
     events::begin(grid, start);
     let summary = report::watch(grid, start, end).await;
+    report::watch_settling(grid, summary.seen.taken).await;
     println!("{} backups are restored and compared", compare_some(grid, args.restores).await?);
     Ok(summary)
 }

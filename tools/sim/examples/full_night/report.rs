@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
+use gridvault_api::Grant;
 use gridvault_block::Home;
 use gridvault_protocol::map::{Map, Supernode};
 use tokio::time::{Instant, sleep_until};
@@ -10,7 +11,7 @@ use crate::{backup::Seen, counts::Sums, disk::Load, grid::Grid};
 
 pub const ROW: Duration = Duration::from_secs(10);
 const HEAD: &str = "from s | MB/s a disk | commit: typical, 1% | stall | arms %: mean, 90%, most | most jobs | terms ended | \
-                    called slow | wait for a roll call, ms | commits unproven % | the busiest arm";
+                    called slow | wait for a roll call, ms | commits unproven % | supernodes, those with data to move | the busiest arm";
 
 #[derive(Default)]
 pub struct Summary {
@@ -37,7 +38,7 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
         let (label, busiest) = &loads[loads.len() - 1];
         let chief = busiest.spent.iter().max_by_key(|it| it.1);
         println!(
-            "{:>3} | {:>4.0} | {:>5.2}, {:>5.2} | {:>5.1} | {:>3}, {:>3}, {:>3} | {:>5} | {ended:>4} | {:>3} | {:>5} | {:>3} | {label} {}",
+            "{:>3} | {:>4.0} | {:>5.2}, {:>5.2} | {:>5.1} | {:>3}, {:>3}, {:>3} | {:>5} | {ended:>4} | {:>3} | {:>5} | {:>3} | {}, {} | {label} {}",
             (from - start).as_secs(),
             rate(&seen, ROW),
             seen.commit(50),
@@ -50,6 +51,8 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
             map.sidelined.len(),
             sums.of(("call ms:", "TakeRoll")) / sums.of(("call:", "TakeRoll")).max(1),
             (100 * (walks() - walks_before) / (seen.commits.len() as u64).max(1)).min(100),
+            map.supernodes.len(),
+            map.supernodes.values().filter(|it| it.slots.iter().any(|slot| !slot.previous_owners.is_empty())).count(),
             chief.map_or(String::new(), |((what, request), us)| format!("{}% {what} {request}", percent(*us))),
         );
         all.seen.merge(seen);
@@ -77,6 +80,26 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
         }
     }
     all
+}
+
+/// Prints what is left to do every ten seconds, until nothing is or `--settle` has passed.
+pub async fn watch_settling(grid: &Grid, night_bytes: u64) {
+    let (began, mut work) = (Instant::now(), Sums::default());
+    for second in 0..grid.args.settle {
+        sleep_until(began + Duration::from_secs(second + 1)).await;
+        let status = grid.client(&Grant::founder()).status().await;
+        let (is_settled, left) = (status.as_ref().is_ok_and(|it| it.settled), status.map(|it| it.planned));
+        if is_settled || (second + 1) % ROW.as_secs() == 0 {
+            work.merge(grid.counts.take());
+            let (after, cost) = (began.elapsed().as_secs(), work.arm_seconds() * 1e9 / night_bytes as f64);
+            let (state, epoch) =
+                (if is_settled { "settled".into() } else { format!("{left:?}") }, grid.map().collection.epoch);
+            println!("{after} s after the night: {cost:.1} more arm s a GB; epoch {epoch}; {state}");
+        }
+        if is_settled {
+            return;
+        }
+    }
 }
 
 /// Each disk's label and its load since the last time, the busiest last.

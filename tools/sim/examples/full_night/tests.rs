@@ -23,7 +23,8 @@ fn a_tiny_night_bears_its_offer_and_is_counted() {
     let earlier = args("prepare", &file, "");
     runtime(&earlier).block_on(simulate(earlier, night::prepare)).unwrap();
 
-    let night = run("--seconds 20 --rate 20 --small-lasts 2 --full 85 --restores 1000 --events gc@2,kill@5").unwrap();
+    let night = run("--seconds 20 --rate 20 --small-lasts 2 --full 85 --settle 5 --restores 1000 --events gc@2,kill@5")
+        .unwrap();
     assert_eq!(night.seen.failed, 0);
     assert!(night.seen.taken > 20_000_000 * 16 * 20 * 8 / 10, "{} bytes", night.seen.taken);
     assert!(night.terms_ended > 0);
