@@ -10,7 +10,7 @@ use gridvault_block::{Address, Home};
 use crate::{Client, Error, Options, Result, session::Session};
 
 /// An odd step visits every home, and this one takes neighbouring homes far apart.
-const STEP: u16 = 0x9e37;
+pub(crate) const HOME_STEP: u16 = 0x9e37;
 /// If so many homes in a row are down, nearly the whole grid is, and the backup waits for it.
 const MAX_STEPS: u16 = 64;
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Detour {
     pub fn around(&self, address: Address) -> Address {
         let first = u16::from_be_bytes(address.home().0);
         let mut others =
-            (0..MAX_STEPS).map(|step| address.at(Home(first.wrapping_add(step.wrapping_mul(STEP)).to_be_bytes())));
+            (0..MAX_STEPS).map(|step| address.at(Home(first.wrapping_add(step.wrapping_mul(HOME_STEP)).to_be_bytes())));
         others.find(|other| !self.avoids(other)).unwrap_or(address)
     }
 }
@@ -75,7 +75,7 @@ fn has_a_dead_end(down: &[RangeInclusive<Home>]) -> bool {
     down.iter().flat_map(|homes| index(homes.start())..=index(homes.end())).for_each(|home| is_down[home] = true);
     let mut in_a_row = 0;
     (0..HOMES + usize::from(MAX_STEPS)).any(|step| {
-        in_a_row = if is_down[step * usize::from(STEP) % HOMES] { in_a_row + 1 } else { 0 };
+        in_a_row = if is_down[step * usize::from(HOME_STEP) % HOMES] { in_a_row + 1 } else { 0 };
         in_a_row == MAX_STEPS
     })
 }

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use gridvault_api::{Error, Root};
-use gridvault_client::{MemoryCache, Options, PutOptions};
+use gridvault_client::{Chunking, MemoryCache, Options, PutOptions};
 use tokio::time::timeout;
 
 use crate::{
-    grid::{Fault, Grid, WINDOW_BYTES},
+    grid::{Fault, Grid},
     ledger, noise, put,
     secrets::sealing,
     slow_links::Link,
@@ -88,33 +88,39 @@ async fn a_fast_stream_goes_to_its_leaders_unless_they_are_out_of_reach_or_not_t
     }
 }
 
+/// The most new data that has been on its way at once.
+async fn most_in_flight(data: &Bytes, window_bytes: usize, is_file: bool, write_ms: u64) -> usize {
+    let (grid, options, file) = (grouped(), PutOptions::default(), data.clone());
+    grid.state().write_time = Duration::from_millis(write_ms);
+    // A leaf keeps 256 bytes of the window until its parent is stored. With tiny leaves, that would be the limit.
+    let sizes = Options { chunking: Chunking::new(8 << 10, 4), window_bytes, ..Options::default() };
+    let (client, key, progress) = (grid.client().with_options(sizes), ledger(), options.progress.clone());
+    let read = move |at: u64, bytes| Ok(file.slice(file.len().min(at as usize)..file.len().min(at as usize + bytes)));
+    let mut putting = match is_file {
+        true => client.put_seekable(&key, read, options).boxed(),
+        false => client.put_bytes(&key, data.clone(), options).boxed(),
+    };
+    let mut most = 0;
+    let stored = loop {
+        let Ok(stored) = timeout(Duration::from_millis(10), &mut putting).await else {
+            let state = grid.state();
+            let blocks = state.blocks.values().map(|(block, _)| block.compressed.bytes.len() as u64);
+            most = most.max(progress.new_bytes().saturating_sub(blocks.sum()) as usize);
+            continue;
+        };
+        break stored.unwrap();
+    };
+    assert!(client.get_bytes(&stored.root).await.unwrap() == *data);
+    most
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_a_file_on_a_quick_grid_has_more_in_flight() {
-    let data = Bytes::from(noise("file", 20 * WINDOW_BYTES));
-    let mut peaks = Vec::new();
-    for (is_file, write_ms) in [(true, 100), (true, 1000), (false, 100)] {
-        let (grid, options, file) = (grouped(), PutOptions::default(), data.clone());
-        grid.state().write_time = Duration::from_millis(write_ms);
-        let (client, key, progress) = (grid.client(), ledger(), options.progress.clone());
-        let read =
-            move |at: u64, bytes| Ok(file.slice(file.len().min(at as usize)..file.len().min(at as usize + bytes)));
-        let mut putting = match is_file {
-            true => client.put_seekable(&key, read, options).boxed(),
-            false => client.put_bytes(&key, data.clone(), options).boxed(),
-        };
-        let mut most = 0;
-        let stored = loop {
-            let Ok(stored) = timeout(Duration::from_millis(10), &mut putting).await else {
-                let state = grid.state();
-                let blocks = state.blocks.values().map(|(block, _)| block.compressed.bytes.len() as u64);
-                most = most.max(progress.new_bytes().saturating_sub(blocks.sum()) as usize);
-                continue;
-            };
-            break stored.unwrap();
-        };
-        assert!(client.get_bytes(&stored.root).await.unwrap() == data);
-        peaks.push(most);
+    for seed in 0..4 {
+        let data = Bytes::from(noise(&format!("file {seed}"), 12 * MIB));
+        let quick = most_in_flight(&data, MIB, true, 100).await;
+        let slow = most_in_flight(&data, MIB, true, 1000).await;
+        let stream = most_in_flight(&data, MIB, false, 100).await;
+        assert!(slow.max(stream) * 3 / 2 < quick && quick <= 2 * MIB, "seed {seed}: {quick}, {slow}, {stream}");
     }
-    let [quick, slow, stream] = peaks[..] else { unreachable!() };
-    assert!(slow.max(stream) * 3 / 2 < quick && quick <= 2 * WINDOW_BYTES, "{peaks:?}");
 }

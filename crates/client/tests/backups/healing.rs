@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use gridvault_api::Root;
+use gridvault_block::Address;
 use gridvault_client::{Client, Error, Options, Progress, PutOptions};
 
 use crate::{Grid, ledger, noise, put, secrets::sealed};
@@ -81,4 +82,44 @@ async fn r22_other_data_of_the_same_length_heals_no_lost_pointer_block() {
     let new = put(&client, &data).await.unwrap().root;
     assert!(client.get_bytes(&new).await.unwrap() == data);
     assert!(matches!(client.get_bytes(&root).await, Err(Error::Broken(_))));
+}
+
+/// Loses all pointer blocks. Then `root` must heal from `data`.
+async fn assert_heals(grid: &Grid, seals: bool, root: Root, data: &[u8]) {
+    {
+        let state = &mut *grid.state();
+        state.blocks.retain(|_, (block, _)| block.children.is_empty());
+        (state.roots, state.suspects_a_loss, state.tells_of_a_loss) = (vec![root.clone()], true, true);
+    }
+    let client = client(grid, seals);
+    let healing = client.put_bytes(&root.key, data.to_vec(), only_healing(&root)).await;
+    assert!(healing.is_ok(), "{}: {healing:?}", root.address);
+    assert!(client.get_bytes(&root).await.unwrap() == data);
+}
+
+#[tokio::test(start_paused = true)]
+async fn r22_a_copy_under_another_key_heals() {
+    for (seed, length) in (0..6).zip([9_000, 20_000, 60_000].into_iter().cycle()) {
+        let (grid, data) = (Grid::default(), mixed(seed, length));
+        let root = put(&client(&grid, false), &data).await.unwrap().root;
+        assert_heals(&grid, false, Root { key: "copy".parse().unwrap(), ..root }, &data).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn r22_the_trees_of_earlier_releases_heal() {
+    // The tops that the rules of 1870718e give for this data, and then those of 0.2.0.
+    let tops = [
+        (0, 9_000, "e9da9c3d2378577a4fe35abc97b0d7f793fff662fc76d423a7574bac195f1775"),
+        (1, 20_000, "6a8e1801702563af7529426285812299edea2c2e89aa4abeee658eba55cacae1"),
+        (2, 60_000, "afe4eca13305d26662976fd32437cc051da55bb4caa02b65fe5f67b7ae0290a8"),
+        (1, 20_000, "e027e828ddafd0fc597f6e5330ade0976078a3a3ba2313705e122f06218491e3"),
+        (2, 60_000, "7956971554b6eeb74500cd16cf2a5d13b944c8f89c7124940f91d96fa74e1e2d"),
+    ];
+    for (seed, length, top) in tops {
+        let (grid, data) = (Grid::default(), mixed(seed, length));
+        let root = put(&client(&grid, false), &data).await.unwrap().root;
+        let address = Address(*blake3::Hash::from_hex(top).unwrap().as_bytes());
+        assert_heals(&grid, false, Root { address, ..root }, &data).await;
+    }
 }

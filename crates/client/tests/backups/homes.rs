@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::future::join_all;
 use gridvault_block::Home;
 use gridvault_client::{Chunking, MemoryCache, Options, PutOptions, Stored};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     grid::{Fault, Grid},
@@ -100,17 +100,24 @@ async fn a_small_update_of_clones_is_stored_once_or_twice_if_their_streams_are_s
 
 #[tokio::test(start_paused = true)]
 async fn a_small_stream_completes_the_bundle_that_another_client_is_writing() {
-    let (grid, data) = (grouped(), noise("small", 17 * LEAF_BYTES));
-    let (_, homes) = back_up(&grid, "first", &MemoryCache::default(), &data).await;
-    {
-        let state = &mut *grid.state();
-        let mut leaves =
-            Vec::from_iter(state.blocks.iter().filter(|(_, it)| it.0.children.is_empty()).map(|(it, _)| *it));
-        leaves.sort_by_key(|leaf| leaf.hash());
-        state.blocks.retain(|address, _| leaves[..8].contains(address));
-        state.roots.clear();
+    for (seed, hanging) in (0..6).flat_map(|seed| (0..4).map(move |hanging| (seed, hanging))) {
+        let (grid, data, mut writes) = (grouped(), noise(&format!("small {seed}"), 17 * LEAF_BYTES), 0);
+        grid.fail(move |_, _, call| {
+            writes += usize::from(call == "write");
+            if call == "write" && writes == hanging + 1 { Fault::Hang } else { Fault::None }
+        });
+        let options =
+            Options { chunking: Chunking::new(LEAF_BYTES, 64), write_bytes: 5 * LEAF_BYTES, ..Options::default() };
+        let (first, key) = (grid.client_number(9).with_options(options), "first".parse().unwrap());
+        let putting = first.put_bytes(&key, data.clone(), PutOptions::default());
+        assert!(timeout(Duration::from_millis(100), putting).await.is_err());
+        let begun = BTreeSet::from_iter(grid.state().leaves().map(|leaf| leaf.home()));
+        assert_eq!(
+            back_up(&grid, "second", &MemoryCache::default(), &data).await.1,
+            begun,
+            "seed {seed}, write {hanging}"
+        );
     }
-    assert_eq!(back_up(&grid, "second", &MemoryCache::default(), &data).await.1, homes);
 }
 
 /// How many copies are stored of a stream of so many leaves, which eight clients write at about the same time.

@@ -4,6 +4,7 @@ mod bases;
 mod batches;
 mod cache;
 mod chains;
+mod crowds;
 mod deltas;
 mod disks;
 mod faults;
