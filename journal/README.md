@@ -426,3 +426,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5310 [What a restore may touch, and what a rollback refuses](5310-what-a-restore-may-touch.md)
 - [4920](4920-checking-the-tests-that-changed.md) Checking the tests that changed after 1870718e
 - 4930 [The night on separate machines, after the cures](4930-the-night-on-separate-machines-after-the-cures.md)
+- 5780 [PostgreSQL's hook reads the records, and the recovery's target](5780-the-hook-reads-the-records.md)

@@ -1,6 +1,6 @@
 //! Stores a file of the log, unless the archive is another server's.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, iter, path::Path, time::Duration};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use gridvault_client::{Client, Error::Refused, Naming, Options, PutOptions};
 use super::{
     File,
     formats::{MAX_FILE_BYTES, Segment, System, history_name, is_stopping, timeline_of_history},
+    records,
     site::{last_segment, other_than, system_of, versions},
 };
 use crate::{
@@ -113,14 +114,19 @@ impl Archiver<'_> {
         if let Some(system) = of_segment.or_else(System::of_this_server) {
             self.claim(system).await?;
         }
-        let Some(Segment { timeline, .. }) = segment else {
+        let Some(segment @ Segment { timeline, .. }) = segment else {
             return self.store_once(&self.job.key, content).await.map(|()| None);
         };
         self.store_history(timeline).await?;
         let next = timeline.saturating_add(1);
         let is_superseded = !versions(&self.client, &prefix.key(&history_name(next))?).await?.is_empty();
+        // A refusal would keep all later segments out too, and fill the server's disk.
+        let damage = of_segment.and_then(|_| records::check(segment, &content, iter::empty()).err());
         // Nothing tells which of the two is the real server, so both logs are kept, and a recovery asks.
         self.store_once(&self.job.key, content).await?;
+        if let Some(damage) = damage {
+            return Ok(Some(anyhow!("{name} is damaged: {damage}. No recovery can pass it, so make a base backup")));
+        }
         Ok(is_superseded.then(|| {
             anyhow!("two servers archive to {prefix}: this one on timeline {timeline}, and one on {next}. {ADVICE}")
         }))

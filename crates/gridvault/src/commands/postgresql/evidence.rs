@@ -25,8 +25,7 @@ impl Holdings {
     /// last abandoned.
     pub fn against_ending_at(&self, missing: Segment, abandoned_ms: Option<u64>) -> Option<String> {
         let Segment { timeline, place } = missing;
-        // PostgreSQL asks for the same place on the parent next.
-        if self.start_of(timeline).is_some_and(|start| place < start) {
+        if self.is_before_its_timeline(missing) {
             return None;
         }
         if let Some((next, _)) = self.segments.range(missing..).next().filter(|(it, _)| it.timeline == timeline) {
@@ -67,16 +66,22 @@ impl Holdings {
         };
         let mut earlier = self.segments.range(..Segment { timeline, place: 0 });
         let (rival, _) = earlier.rfind(|(it, time_ms)| !leads_here(it) && (*time_ms > stored_ms || was_missed(it)))?;
-        Some(format!(
-            "timeline {timeline} lacks what another server has archived on timeline {0}, up to {rival}. To follow that \
-             server, restore again with recovery_target_timeline = '0x{0:X}'",
-            rival.timeline
-        ))
+        Some(lacking(timeline, *rival))
     }
 
-    fn start_of(&self, timeline: u32) -> Option<u64> {
-        Some(self.histories.get(&timeline)?.forks.last()?.place(self.segment_bytes))
+    /// If PostgreSQL cannot get such a segment, it asks for the same place on the parent.
+    pub fn is_before_its_timeline(&self, Segment { timeline, place }: Segment) -> bool {
+        let own = self.histories.get(&timeline).and_then(|history| history.forks.last());
+        own.is_some_and(|fork| place < fork.place(self.segment_bytes))
     }
+}
+
+pub fn lacking(timeline: u32, rival: Segment) -> String {
+    format!(
+        "timeline {timeline} lacks what another server has archived on timeline {0}, as in {rival}. To follow that server, \
+         restore again with recovery_target_timeline = '0x{0:X}'",
+        rival.timeline
+    )
 }
 
 #[cfg(test)]

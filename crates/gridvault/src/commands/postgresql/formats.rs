@@ -1,6 +1,6 @@
 //! What the hook reads of PostgreSQL's names and files. None of it has changed since PostgreSQL 12.
 
-use std::{fmt, fs};
+use std::{fmt, fs, path::Path};
 
 /// The largest segment that `initdb` allows.
 pub const MAX_FILE_BYTES: u64 = 1 << 30;
@@ -26,6 +26,22 @@ impl Segment {
     pub fn of_file(name: &str) -> Option<Self> {
         Self::parse(name.split('.').next()?)
     }
+
+    /// The one that holds this byte of the log.
+    pub fn at(timeline: u32, location: u64, segment_bytes: u64) -> Self {
+        let within = location & u64::from(u32::MAX);
+        Self { timeline, place: location - within + within / segment_bytes.max(1) }
+    }
+
+    /// Where it begins, in bytes of the log.
+    pub fn location(self, segment_bytes: u64) -> u64 {
+        let within = self.place & u64::from(u32::MAX);
+        (self.place - within).wrapping_add(within.wrapping_mul(segment_bytes))
+    }
+
+    pub fn previous(self, segment_bytes: u64) -> Option<Self> {
+        Some(Self::at(self.timeline, self.location(segment_bytes).checked_sub(1)?, segment_bytes))
+    }
 }
 
 impl fmt::Display for Segment {
@@ -36,6 +52,18 @@ impl fmt::Display for Segment {
 
 fn hex(digits: &str) -> Option<u128> {
     digits.bytes().all(|digit| digit.is_ascii_hexdigit()).then(|| u128::from_str_radix(digits, 16).ok())?
+}
+
+pub fn u16_at(bytes: &[u8], at: usize) -> u16 {
+    u16::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
+}
+
+pub fn u32_at(bytes: &[u8], at: usize) -> u32 {
+    u32::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
+}
+
+pub fn u64_at(bytes: &[u8], at: usize) -> u64 {
+    u64::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
 }
 
 pub fn history_name(timeline: u32) -> String {
@@ -71,8 +99,7 @@ impl Fork {
 
     /// The [`Segment::place`] at which the new timeline begins.
     pub fn place(&self, segment_bytes: u64) -> u64 {
-        let within = self.location & u64::from(u32::MAX);
-        self.location - within + within / segment_bytes.max(1)
+        Segment::at(self.parent, self.location, segment_bytes).place
     }
 }
 
@@ -102,6 +129,18 @@ impl fmt::Display for System {
 /// Whether the server in whose data folder this runs is shutting down.
 pub fn is_stopping() -> bool {
     fs::read_to_string("postmaster.pid").is_ok_and(|text| text.lines().any(|line| line.trim() == "stopping"))
+}
+
+/// Whether the server in whose data folder this runs begins its recovery with this segment, or takes it up there after a stop.
+pub fn begins_with(segment: Segment, segment_bytes: u64) -> bool {
+    let checkpoint = || Some(u64::from_ne_bytes(*fs::read("global/pg_control").ok()?.get(32..)?.first_chunk()?));
+    Path::new("backup_label").exists()
+        || checkpoint().is_some_and(|location| Segment::at(segment.timeline, location, segment_bytes) == segment)
+}
+
+/// Whether the server in whose data folder this runs is a PostgreSQL 12, which opens if its log ends before its target.
+pub fn opens_short_of_its_target() -> bool {
+    fs::read_to_string("PG_VERSION").is_ok_and(|version| version.trim() == "12")
 }
 
 /// A base backup's `backup_label`.
@@ -151,6 +190,8 @@ mod tests {
         assert_eq!(name(forks[1], 1 << 20), "000000030000001A00000FF0");
         assert_eq!(Vec::from_iter(forks.iter().map(|it| (it.parent, it.is_at_the_end))), [(1, false), (2, true)]);
         assert_eq!(Fork::all_of(b"1 nowhere"), None);
+        let previous = |name| Segment::parse(name).unwrap().previous(16 << 20).map(|it| it.to_string());
+        assert_eq!(previous("000000030000001B00000000").unwrap(), "000000030000001A000000FF");
     }
 
     #[test]

@@ -4,6 +4,8 @@ mod archive;
 mod evidence;
 mod expire;
 mod formats;
+mod goal;
+mod records;
 mod restore;
 mod site;
 

@@ -1,7 +1,9 @@
 //! Fetches a file of the log. PostgreSQL takes "no such file" for the end of the log and opens, so that is said only on
 //! evidence. Every other outcome stops the recovery.
 
-use std::{fs, time::Duration};
+mod timelines;
+
+use std::{fs, iter, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use gridvault_api::Root;
@@ -10,7 +12,11 @@ use gridvault_client::{Client, Options};
 use super::{
     File,
     evidence::{History, Holdings},
-    formats::{Fork, Label, Segment, System, history_name, timeline_of_history},
+    formats::{
+        Fork, Label, Segment, System, begins_with, history_name, opens_short_of_its_target, timeline_of_history,
+    },
+    goal::Goal,
+    records::{self, Damage},
     site::{content, last_segment, other_than, owner_named_by, system_of, versions},
 };
 use crate::{
@@ -70,7 +76,7 @@ impl Recovery<'_> {
     async fn fetch(&self) -> anyhow::Result<Option<Vec<u8>>> {
         let File { prefix, name, .. } = &self.args.file;
         let mut found = self.find(name).await?;
-        if found.is_none() && !self.args.accept.contains(name) {
+        if found.is_none() && !self.accepts(name) {
             let doubt = self.against_its_absence().await?;
             // The server may still be archiving, and a listing is not of one moment.
             found = self.find(name).await?;
@@ -78,54 +84,87 @@ impl Recovery<'_> {
                 bail!("{} is missing, and {why}. {}", prefix.key(name)?, advice("go on without it", name));
             }
         }
-        let (Some(segment), Some(content)) = (Segment::parse(name), &found) else { return Ok(found) };
-        // PostgreSQL would take such a file for the end of the log.
-        if let Some(own) = self.system {
-            let is_own = System::of_segment(content, content.len() as u64) == Some(own);
-            ensure!(is_own, "{} is not of this server's log, so the prefix may be wrong", prefix.key(name)?);
-        }
-        if !self.args.accept.contains(name)
-            && self.begins_a_timeline(segment, content.len() as u64).await?
-            && let Some(why) = self.survey().await?.holdings.against_entering_by(segment)
-        {
-            bail!("{why}. {}", advice(&format!("follow timeline {}", segment.timeline), name));
+        if let (Some(segment), Some(content)) = (Segment::parse(name), &found) {
+            self.check(segment, content).await?;
         }
         Ok(found)
     }
 
-    /// The standby is asked only for what the first site lacks.
+    /// Fails if the server must not be given this segment.
+    async fn check(&self, segment: Segment, content: &[u8]) -> anyhow::Result<()> {
+        let (File { prefix, name, path, .. }, bytes) = (&self.args.file, content.len() as u64);
+        let forks = if segment.timeline > 1 { self.forks_of(segment.timeline).await? } else { Vec::new() };
+        if let Some(own) = self.system {
+            // PostgreSQL would take such a file for the end of the log.
+            let is_own = System::of_segment(content, bytes) == Some(own);
+            ensure!(is_own, "{} is not of this server's log, so the prefix may be wrong", prefix.key(name)?);
+            if begins_with(segment, bytes) {
+                self.check_its_timeline(segment.timeline).await?;
+            }
+            // The server keeps in `pg_wal` what it has been given.
+            let earlier = iter::successors(segment.previous(bytes), |it| it.previous(bytes)).map_while(|it| {
+                let later_fork = forks.iter().find(|fork| it.place < fork.place(bytes));
+                let it = Segment { timeline: later_fork.map_or(it.timeline, |fork| fork.parent), ..it };
+                Some((it, fs::read(path.with_file_name(it.to_string())).ok()?))
+            });
+            records::check(segment, content, earlier).or_else(|damage| self.allow_damage(segment, damage))?;
+        }
+        let here = Vec::from_iter(forks.into_iter().filter(|fork| fork.place(bytes) == segment.place));
+        if !here.is_empty()
+            && !self.accepts(name)
+            && let Some(why) = self.against_entering_by(segment, &here).await?
+        {
+            bail!("{why}. {}", advice(&format!("follow timeline {}", segment.timeline), name));
+        }
+        Ok(())
+    }
+
+    fn allow_damage(&self, segment: Segment, damage: Damage) -> anyhow::Result<()> {
+        let name = segment.to_string();
+        let (key, advice) = (self.args.file.prefix.key(&name)?, advice("do without the rest", &name));
+        ensure!(self.accepts(&name), "{key} is damaged: {damage}. {advice}");
+        Ok(())
+    }
+
+    /// Asks both sites, since each may have taken the name from another server.
     async fn find(&self, name: &str) -> anyhow::Result<Option<Vec<u8>>> {
         let key = self.args.file.prefix.key(name)?;
-        let at_first = versions(&self.first.client, &key).await?;
-        let Some(Scope { client, config, .. }) = self.standby.as_ref().filter(|_| at_first.is_empty()) else {
-            return self.one_content(&self.first.client, name, &at_first).await;
-        };
-        let at_standby = async {
+        let first = &self.first.client;
+        let at_first = readable(first, versions(first, &key).await?);
+        let found = self.one_content(first, name, &at_first).await?;
+        let Some(Scope { client, config, .. }) = &self.standby else { return Ok(found) };
+        let mut there = versions(client, &key).await.map_err(of_standby)?;
+        let Some(content) = found else {
             let is_own = |root: &Root| config.grant().is_some_and(|grant| client.has_written(root, grant.serial));
-            let (own, others): (Vec<_>, Vec<_>) = versions(client, &key).await?.into_iter().partition(is_own);
+            let (own, others): (Vec<_>, Vec<_>) = there.into_iter().partition(is_own);
             if let (true, Some(other)) = (own.is_empty(), others.first()) {
-                bail!("{} is only there, and this token has not written it; sync it back first", named(other));
+                bail!("{} is only at the standby, and this token has not written it; sync it back first", named(other));
             }
-            self.one_content(client, name, &own).await
+            return self.one_content(client, name, &readable(client, own)).await.map_err(of_standby);
         };
-        at_standby.await.map_err(of_standby)
+        // A copy that a sync has made need not be read.
+        there.retain(|root| client.unseal(root).is_ok() && at_first.iter().all(|it| it.address != root.address));
+        if !self.accepts(name)
+            && let Some(rival) = other_than(client, &there, &content).await.map_err(of_standby)?
+        {
+            bail!(differing(&at_first[0], &format!("{} at the standby", named(rival)), name));
+        }
+        Ok(Some(content))
     }
 
     async fn one_content(&self, client: &Client, name: &str, roots: &[Root]) -> anyhow::Result<Option<Vec<u8>>> {
-        let mut roots = roots.to_vec();
-        // Only versions under this secret count. If there is none, the read says what it needs.
-        if roots.iter().any(|root| client.unseal(root).is_ok()) {
-            roots.retain(|root| client.unseal(root).is_ok());
-        }
-        let [oldest, later @ ..] = &roots[..] else { return Ok(None) };
+        let [oldest, later @ ..] = roots else { return Ok(None) };
         let content = content(client, oldest).await?;
-        if !self.args.accept.iter().any(|accepted| accepted == name)
+        if !self.accepts(name)
             && let Some(rival) = other_than(client, later, &content).await?
         {
-            let advice = advice("take the first", name);
-            bail!("{} and {} differ, so one is another server's. {advice}", named(oldest), named(rival));
+            bail!(differing(oldest, &named(rival), name));
         }
         Ok(Some(content))
+    }
+
+    fn accepts(&self, name: &str) -> bool {
+        self.args.accept.iter().any(|accepted| accepted == name)
     }
 
     async fn against_its_absence(&self) -> anyhow::Result<Option<String>> {
@@ -151,7 +190,13 @@ impl Recovery<'_> {
         for site in self.sites() {
             abandoned_ms = abandoned_ms.max(site.client.grid_info().await?.abandoned_ms(&prefix.key(name)?));
         }
-        Ok(holdings.against_ending_at(segment, abandoned_ms).or_else(|| holdings.against_entering_by(segment)))
+        let doubt = holdings.against_ending_at(segment, abandoned_ms).or_else(|| holdings.against_entering_by(segment));
+        // Later versions stop by themselves. They also read ahead, so their asking proves nothing.
+        if doubt.is_none() && opens_short_of_its_target() && !holdings.is_before_its_timeline(segment) {
+            let has_target = Goal::of_this_server()?.map_or(Ok(false), |goal| goal.has_target())?;
+            return Ok(has_target.then(|| "the recovery ended before its target was reached".into()));
+        }
+        Ok(doubt)
     }
 
     fn sites(&self) -> impl Iterator<Item = &Scope> {
@@ -162,10 +207,6 @@ impl Recovery<'_> {
         let name = history_name(timeline);
         let Some(history) = self.find(&name).await? else { return Ok(Vec::new()) };
         Fork::all_of(&history).with_context(|| format!("{name} is not a timeline's history"))
-    }
-
-    async fn begins_a_timeline(&self, Segment { timeline, place }: Segment, bytes: u64) -> anyhow::Result<bool> {
-        Ok(timeline > 1 && self.forks_of(timeline).await?.last().is_some_and(|fork| fork.place(bytes) == place))
     }
 
     async fn survey(&self) -> anyhow::Result<Survey<'_>> {
@@ -202,6 +243,18 @@ impl Recovery<'_> {
         }
         Ok(Survey { holdings, owners, last })
     }
+}
+
+/// Only versions under this secret count. If there is none, a read says what it needs.
+fn readable(client: &Client, mut roots: Vec<Root>) -> Vec<Root> {
+    if roots.iter().any(|root| client.unseal(root).is_ok()) {
+        roots.retain(|root| client.unseal(root).is_ok());
+    }
+    roots
+}
+
+fn differing(first: &Root, rival: &str, name: &str) -> String {
+    format!("{} and {rival} differ, so one is another server's. {}", named(first), advice("take the first", name))
 }
 
 fn advice(aim: &str, name: &str) -> String {

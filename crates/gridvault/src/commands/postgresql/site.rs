@@ -46,8 +46,9 @@ impl Prefix {
         list(client, &format!("{self}/"), all_versions).await
     }
 
+    /// With all versions, since a history is stored again under each new secret, and its first date counts.
     pub async fn list_lasting(&self, client: &Client) -> anyhow::Result<Vec<(String, Root)>> {
-        list(client, &format!("{self}-history/"), false).await
+        list(client, &format!("{self}-history/"), true).await
     }
 }
 

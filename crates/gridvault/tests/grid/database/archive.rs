@@ -1,4 +1,8 @@
 //! Real, busy PostgreSQL servers that archive their log and recover by the commands of docs/postgresql.md.
+//! `PGBIN` chooses the folder of another PostgreSQL's programs.
+
+mod damage;
+mod timelines;
 
 use std::{
     fs,
@@ -56,7 +60,7 @@ impl<'a> Host<'a> {
     fn as_root(&self, script: &str) -> Outcome {
         let here = self.path().display();
         // Debian keeps the server's programs off the path.
-        let programs = "$(ls -d /usr/lib/postgresql/*/bin | tail -n 1)";
+        let programs = std::env::var("PGBIN").unwrap_or("$(ls -d /usr/lib/postgresql/*/bin | tail -n 1)".into());
         self.grid.shell(&format!("set -e; cd {here}; export TZ=UTC PATH={here}:{programs}:$PATH:/usr/sbin\n{script}"))
     }
 
@@ -151,11 +155,23 @@ impl Server<'_> {
 
     /// Returns once it has opened, or has stopped.
     fn start(&self) {
+        self.start_until("not pg_is_in_recovery()");
+    }
+
+    fn start_until(&self, condition: &str) {
         self.shell("rm -f ../ended; { postgres -D . -k $HOME || true; touch ../ended; } </dev/null >>../log 2>&1 &")
             .succeeds();
         wait_until("the server opens or stops", || {
-            self.has_ended() || self.try_sql("select pg_is_in_recovery()").text() == "f\n"
+            self.has_ended() || self.try_sql(&format!("select {condition}")).text() == "t\n"
         });
+    }
+
+    /// A copy of its data folder, with all that it has committed so far. Both are left stopped.
+    fn copy_to<'a>(&'a self, name: &'a str) -> Server<'a> {
+        self.stop("immediate");
+        let copy = self.host.server(name);
+        copy.shell(&format!("cp -a {}/data/. .", self.home())).succeeds();
+        copy
     }
 
     fn has_ended(&self) -> bool {
