@@ -90,6 +90,9 @@ pub struct Shape {
     /// Small clients come so many times as often
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub more_small: u16,
+    /// So many times as many busy clients share the offer. Each waits for its last backup, so two a disk cannot overload a grid
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub more_busy: u16,
 }
 
 impl Shape {

@@ -27,25 +27,40 @@ const PIECE_TAKES: Duration = Duration::from_millis(2);
 pub struct Seen {
     /// The bytes that they have taken from their pipes.
     pub taken: u64,
-    /// For each backup, the time from its last byte to its answer.
-    pub commits: Vec<Duration>,
     /// The longest that one took no byte that was due, or had no answer after the last.
     pub stall: Duration,
     pub failed: u64,
+    /// The acknowledged backups, by the class of their client.
+    pub backups: Vec<(&'static str, Phases)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Phases {
+    /// How long after it was due it began.
+    pub late: Duration,
+    /// From then to its last byte.
+    pub reading: Duration,
+    /// From then to its answer.
+    pub commit: Duration,
+}
+
+/// In seconds.
+pub fn percentile(times: impl Iterator<Item = Duration>, percent: usize) -> f64 {
+    let mut times = Vec::from_iter(times);
+    times.sort();
+    times.get((times.len() * percent / 100).min(times.len().saturating_sub(1))).map_or(f64::NAN, Duration::as_secs_f64)
 }
 
 impl Seen {
     pub fn merge(&mut self, other: Self) {
         self.taken += other.taken;
-        self.commits.extend(other.commits);
+        self.backups.extend(other.backups);
         self.stall = self.stall.max(other.stall);
         self.failed += other.failed;
     }
 
-    /// In seconds.
-    pub fn commit(&mut self, percentile: usize) -> f64 {
-        self.commits.sort();
-        self.commits.get(self.commits.len() * percentile / 100).map_or(f64::NAN, Duration::as_secs_f64)
+    pub fn commit(&self, percent: usize) -> f64 {
+        percentile(self.backups.iter().map(|it| it.1.commit), percent)
     }
 }
 
@@ -147,7 +162,9 @@ pub async fn back_up(grid: &Arc<Grid>, source: &Source, pace: Option<Pace>) {
             return println!("client {} failed: {error}", source.number);
         }
     };
-    tally.seen.merge(Seen { commits: vec![took], stall: took, ..Seen::default() });
+    let late = pace.map_or(Duration::ZERO, |it| started - it.start);
+    let phases = Phases { late, reading: started.elapsed() - took, commit: took };
+    tally.seen.merge(Seen { backups: vec![(source.class(), phases)], stall: took, ..Seen::default() });
     *tally.tops.entry(stored.root.address.home()).or_default() += 1;
     grid.counts.add(("backups", ""), 1);
     grid.counts.add(("backups:", "MB"), stored.bytes * grid.scale.data() / 1_000_000);

@@ -102,9 +102,9 @@ pub async fn run_alone(grid: &Arc<Grid>, count: usize) -> Check {
         back_up(grid, source, Some(Pace { start: Instant::now(), period })).await;
         sleep(Duration::from_secs(2)).await;
     }
-    let mut seen = grid.tally.lock().take();
+    let seen = grid.tally.lock().take();
     println!("ALL: commit {:.2}, {:.2} s; {} failed", seen.commit(50), seen.commit(99), seen.failed);
-    grid.counts.take().print(seen.commits.len(), seen.taken);
+    grid.counts.take().print(seen.backups.len(), seen.taken);
     println!("{} backups are restored and compared", compare_some(grid, grid.args.restores).await?);
     Ok(())
 }

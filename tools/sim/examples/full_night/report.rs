@@ -1,13 +1,18 @@
 //! The night's figures: a row for each ten seconds, a line for all of them, and what each backup and each GB have cost.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use gridvault_api::Grant;
 use gridvault_block::Home;
 use gridvault_protocol::map::{Map, Supernode};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{backup::Seen, counts::Sums, disk::Load, grid::Grid};
+use crate::{
+    backup::{Phases, Seen, percentile},
+    counts::Sums,
+    disk::Load,
+    grid::Grid,
+};
 
 pub const ROW: Duration = Duration::from_secs(10);
 const HEAD: &str = "from s | MB/s a disk | commit: typical, 1% | stall | arms %: mean, 90%, most | most jobs | terms ended | \
@@ -31,7 +36,7 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
     while from < end {
         let walks_before = walks();
         sleep_until(from + ROW).await;
-        let (mut seen, sums, loads) = (grid.tally.lock().take(), grid.counts.take(), take_loads(grid));
+        let (seen, sums, loads) = (grid.tally.lock().take(), grid.counts.take(), take_loads(grid));
         let before = std::mem::replace(&mut map, grid.map());
         let ended = terms_ended(&before, &map);
         let arm = |percentile: usize| percent(busy(&loads[(loads.len() - 1) * percentile / 100].1)).min(100);
@@ -50,7 +55,7 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
             loads.iter().map(|it| it.1.most_jobs).max().unwrap_or(0),
             map.sidelined.len(),
             sums.of(("call ms:", "TakeRoll")) / sums.of(("call:", "TakeRoll")).max(1),
-            (100 * (walks() - walks_before) / (seen.commits.len() as u64).max(1)).min(100),
+            (100 * (walks() - walks_before) / (seen.backups.len() as u64).max(1)).min(100),
             map.supernodes.len(),
             map.supernodes.values().filter(|it| it.slots.iter().any(|slot| !slot.previous_owners.is_empty())).count(),
             chief.map_or(String::new(), |((what, request), us)| format!("{}% {what} {request}", percent(*us))),
@@ -72,7 +77,8 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
         all.seen.failed,
         map.collection.epoch,
     );
-    all.sums.print(all.seen.commits.len(), all.seen.taken);
+    print_phases(&all.seen);
+    all.sums.print(all.seen.backups.len(), all.seen.taken);
     print_tops(grid);
     for (mark, count) in grid.world.marks() {
         if let count @ 1.. = count - marks.get(&mark).unwrap_or(&0) {
@@ -80,6 +86,18 @@ pub async fn watch(grid: &Grid, start: Instant, end: Instant) -> Summary {
         }
     }
     all
+}
+
+fn print_phases(seen: &Seen) {
+    println!("clients | backups | s for half, 90%, 99% and all: begun late | reading | commit");
+    for class in BTreeSet::from_iter(seen.backups.iter().map(|it| it.0)) {
+        let own = || seen.backups.iter().filter(|it| it.0 == class).map(|it| it.1);
+        let spread = |phase: fn(Phases) -> Duration| {
+            [50, 90, 99, 100].map(|percent| format!("{:>5.2}", percentile(own().map(phase), percent))).join(" ")
+        };
+        let [late, reading, commit] = [spread(|it| it.late), spread(|it| it.reading), spread(|it| it.commit)];
+        println!("{class:<19} | {:>6} | {late} | {reading} | {commit}", own().count());
+    }
 }
 
 /// Prints what is left to do every ten seconds, until nothing is or `--settle` has passed.

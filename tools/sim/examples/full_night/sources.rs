@@ -32,13 +32,18 @@ pub struct Source {
 pub fn all(shape: &Shape) -> Vec<Source> {
     let (busy, clients) = (2 * shape.disks(), (50 * shape.disks()).min(50_000));
     let crowds = ((shape.disks() as f64 / DISKS_OF_A_CROWD).round() as usize).max(1);
+    let but_more_busy = busy + usize::from(shape.more_small) * (clients - busy);
     let source = |number: usize| {
-        let like = if number < clients { number } else { busy + number % (clients - busy) };
+        let like = match number {
+            _ if number < clients => number,
+            _ if number < but_more_busy => busy + number % (clients - busy),
+            _ => number % busy,
+        };
         let (rank, (cache, night, stored)) = (like / crowds, Default::default());
         let size = ((shape.largest << 20) as f64 / (rank as f64 + 1.0).powf(0.75)) as u64;
-        Source { number, rank, size, is_busy: number < busy, cache, night, stored }
+        Source { number, rank, size, is_busy: like < busy, cache, night, stored }
     };
-    (0..busy + usize::from(shape.more_small) * (clients - busy)).map(source).collect()
+    (0..but_more_busy + usize::from(shape.more_busy - 1) * busy).map(source).collect()
 }
 
 /// How often a busy client of mean weight backs up in a whole night, for the grid to be offered so many bytes a second.
@@ -62,6 +67,16 @@ impl Source {
     /// When a small client begins.
     pub fn start(&self) -> Duration {
         Duration::from_secs_f64(self.number as f64 * GOLDEN % 1.0 * NIGHT_SECONDS * 0.75)
+    }
+
+    pub fn class(&self) -> &'static str {
+        match self.rank {
+            _ if !self.is_busy => "small",
+            0 => "busy, rank 0",
+            1..4 => "busy, ranks 1 to 3",
+            4..16 => "busy, ranks 4 to 15",
+            _ => "busy, the others",
+        }
     }
 
     pub fn exists(&self, shape: &Shape) -> bool {
