@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, Health, Status};
+use gridvault_api::{AdminCommand, Health, Parity, Status};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
-use gridvault_wire::peer::{Append, Checkpointing, Compare};
+use gridvault_wire::peer::{
+    Append, Checkpointing, Compare, CopyFragments, FragmentSpan, Reach, ReadFragments, Urgency,
+};
 
 /// Each node holds over 20,000 bytes of the backup, and may work through a quarter of that in this time.
 const A_WHILE: Duration = Duration::from_secs(20);
@@ -35,6 +37,21 @@ fn r13_a_repair_goes_no_faster_than_the_budget_and_speeds_up_when_that_is_raised
     grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1 << 20 });
     grid.wait(A_WHILE);
     assert_eq!((status(&grid).pending_bytes, status(&grid).health), (0, Health::Healthy));
+}
+
+#[test]
+fn r13_copies_that_their_callers_have_given_up_take_no_budget() {
+    let grid = on_a_small_budget();
+    let (node, supernode) = (grid.peers().remove(0), grid.supernode());
+    let (prefix, holder) = (supernode.prefix, supernode.leading_slot().owner);
+    // Each takes the budget of four seconds.
+    let span =
+        FragmentSpan { prefix, container: Default::default(), slot: 0, offset: 0, length: 1000, parity: Parity::Three };
+    let read = ReadFragments { holder, spans: vec![span], reach: Reach::Exact, waited: Duration::ZERO, token: None };
+    let copy = CopyFragments(read, Urgency::Normal);
+    assert!(grid.ask_at_once(&node, &copy, 100, A_WHILE) < 10);
+    grid.wait(Duration::from_secs(10));
+    assert_eq!(grid.ask_at_once(&node, &copy, 3, A_WHILE), 3);
 }
 
 #[test]

@@ -45,6 +45,8 @@ const QUEUED_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A client's read gives up a holder that answers pings, but shows no progress for this long.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
+/// How long background work waits for one holder's fragments. The holder drops the request then too.
+pub const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most runs of neighbouring fragments in one request for a client, so that even a busy hard disk finishes one every few
 /// seconds.
 const MAX_RUNS: usize = 64;
@@ -227,7 +229,7 @@ impl BlockReader {
 
     async fn copy(&self, holder: Holder, spans: Vec<FragmentSpan>, urgency: Urgency) -> Result<FragmentsRead, Fault> {
         let request = ReadFragments { holder, spans, reach: Reach::Exact, waited: Duration::ZERO, token: None };
-        self.rpc.ask(holder.node, &CopyFragments(request, urgency), Duration::from_secs(20)).await
+        self.rpc.ask(holder.node, &CopyFragments(request, urgency), COPY_TIMEOUT).await
     }
 
     /// Asks for a client's fragments until their turn comes, or the holder stands still.
