@@ -151,8 +151,7 @@ impl Inspector {
     pub fn children(&self, chain: Prefix, state: &State) -> io::Result<BTreeMap<Address, Children>> {
         let pointers = state.index.range(..).filter(|(_, entry)| entry.shape.has_children());
         let pointers: Vec<_> = pointers.map(|(address, _)| address).collect();
-        let children =
-            Replica::load(&self.volume, chain, &[])?.children(&self.volume, &pointers, &Default::default())?;
+        let children = Replica::load(&self.volume, chain, &[])?.children(&self.volume, &pointers)?;
         let missing = |address| io::Error::other(format!("the children of block {address} are missing"));
         pointers
             .into_iter()

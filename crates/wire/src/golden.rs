@@ -38,6 +38,7 @@ fn r26_golden_messages_and_records() {
         levels::add_all,
         names::add_all,
         peer::add_all,
+        add::<peer::ReadRun>,
         roll_call::add_all,
         round::add_all,
         trails::add_all,

@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{Grant, Issued, Listing, Pace, Parity, Root};
 use gridvault_block::{Address, Domain};
+use gridvault_platform::Lane;
 pub use gridvault_platform::Reach;
 use gridvault_protocol::{
     SLOTS,
@@ -46,7 +47,6 @@ requests! {
 
     24: Compare => Comparison, on Read;
     25: ReadLog => Bytes, on Read;
-    26: ReadRun => Bytes, on Copy;
     27: Find => Vec<Option<BlockLocation>>, on Read;
     28: ReadFragments => FragmentsRead, on Read;
     29: CopyFragments => FragmentsRead, on Copy;
@@ -281,8 +281,20 @@ pub struct ReadRun {
     pub run: u64,
     pub offset: u64,
     pub length: u32,
-    /// `None` if a term cannot open without this run. The read is then exempt from the background budget.
+    /// `None` if a term cannot open without this run, or a client waits for it. The read is then exempt from the
+    /// background budget.
     pub urgency: Option<Urgency>,
+}
+
+impl crate::Request for ReadRun {
+    const KIND: u8 = 26;
+    const LANE: Lane = Lane::Copy;
+    type Reply = Bytes;
+
+    /// Copies that wait for the budget may fill their lane.
+    fn lane(&self) -> Lane {
+        if self.urgency.is_none() { Lane::Read } else { Self::LANE }
+    }
 }
 
 /// Locates blocks from the disk's own checkpoint and log, which may be behind.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use gridvault_api::Pace;
+use gridvault_api::{Error, Pace};
 use gridvault_block::Address;
 use gridvault_platform::{Host, Timed};
 use gridvault_protocol::{
@@ -111,6 +111,7 @@ impl Chain {
         pace: Pace,
     ) -> Result<(), Fault> {
         self.weakening_bytes.fetch_add(manifest.records.iter().map(weakened_bytes).sum(), SeqCst);
+        self.disk.children.note_batch(self.supernode.prefix, manifest);
         self.peers.append_to_all(manifest, fragments, pace).await?;
         self.disk.terms.acknowledge(self.supernode.prefix, manifest.link.position)
     }
@@ -204,20 +205,22 @@ impl Chain {
         self.peers.shards[usize::from(self.supernode.leader) % SLOTS]
     }
 
-    /// Reads the children of pointer blocks from this leader's own disk.
+    /// Reads the children of pointer blocks from this leader's own disk, for a round.
     pub async fn children(&self, addresses: &[Address]) -> Result<Vec<Option<Children>>, Fault> {
         if addresses.is_empty() {
             return Ok(Vec::new());
         }
-        let children = self.disk.state_reader.children(self.own_shard(), addresses.into()).await;
+        let children = self.disk.children.for_a_round(self.own_shard(), addresses).await;
         children.map_err(|fault| self.failed_to_read(fault))
     }
 
     /// Turns an error of the leader's own disk into a retryable error, since other peers can still answer. A disk that
     /// cannot read its log has dropped the log and left the term, so the term is broken.
     pub fn failed_to_read(&self, fault: Fault) -> Fault {
-        if let Fault::Disk(_) = fault {
-            self.peers.mark_broken(&fault);
+        match fault {
+            Fault::Disk(_) => self.peers.mark_broken(&fault),
+            Fault::Refused(Error::Overloaded) => return fault,
+            _ => {}
         }
         Fault::NotNow(format!("the leader cannot read its own disk: {fault}"))
     }

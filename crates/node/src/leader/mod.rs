@@ -31,7 +31,6 @@ mod leaders;
 mod level;
 mod peers;
 mod pins;
-mod popular;
 mod queue;
 mod reach;
 mod reconciler;
@@ -93,7 +92,6 @@ pub struct Leader {
     reach: Arc<Reach>,
     /// Asks the disks whether they still work, for the writers that rely on stored blocks.
     holders_check: SharedCheck,
-    popular_blocks: popular::PopularBlocks,
     /// Dates roots and checks locks by the peers' clocks.
     clock: Clock,
     /// The latest time that this leader has chosen for a step of a trail.
@@ -135,7 +133,6 @@ impl Leader {
             collector: Arc::new(collector),
             reach,
             holders_check: SharedCheck::default(),
-            popular_blocks: Default::default(),
             clock,
             last_step_ms: Mutex::default(),
             told: Mutex::default(),

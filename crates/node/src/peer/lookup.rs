@@ -3,21 +3,20 @@
 //! Any node may ask where a block lies, which lets reads go on without a leader (R7). The leader on this disk also asks
 //! for the children of pointer blocks.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridvault_block::Address;
 use gridvault_protocol::{
     checkpoint::{Checkpoint, Children, Reader},
     locate::{Mentions, Search},
-    manifest::Manifest,
     map::Position,
     prefix::Prefix,
 };
 use parking_lot::MutexGuard;
 
 use super::{
-    delta_bases::{DeltaBases, Deltas},
     log::{Log, run_reader},
+    log_children::LogChildren,
     replica::Replica,
 };
 use crate::store::Volume;
@@ -42,18 +41,11 @@ impl LookupCache {
         }
     }
 
-    /// Adds the log's newest batches, and hands them to `visit` too.
-    fn catch_up(
-        &mut self,
-        volume: &Volume,
-        chain: Prefix,
-        log: &Log,
-        mut visit: impl FnMut(&Manifest),
-    ) -> io::Result<()> {
+    /// Adds the log's newest batches.
+    fn catch_up(&mut self, volume: &Volume, chain: Prefix, log: &Log) -> io::Result<()> {
         log.scan(volume, chain, self.scanned.unwrap_or(log.start()), log.last(), |manifest| {
             self.mentions.scan(log.index_of(manifest.link.position).unwrap_or(0) as u32, manifest);
             self.scanned = Some(manifest.link.position);
-            visit(manifest);
         })
     }
 }
@@ -69,54 +61,48 @@ impl Replica {
         Ok((log, cache.reader.clone().unwrap_or_default(), cache))
     }
 
-    pub fn children(
-        &self,
-        volume: &Volume,
-        addresses: &[Address],
-        recent: &DeltaBases,
-    ) -> io::Result<Vec<Option<Children>>> {
-        let (known, mut seen) = (recent.of(addresses), Deltas::default());
-        let unknown = Vec::from_iter(addresses.iter().zip(&known).filter(|(_, it)| it.is_none()).map(|(it, _)| *it));
-        let mut found = self.read_children(volume, &unknown, &mut seen)?.into_iter();
-        recent.offer(&unknown, seen);
-        Ok(known.into_iter().map(|known| known.or_else(|| found.next()?)).collect())
+    /// What is in memory of the present log.
+    pub(super) fn log_children(&self) -> MutexGuard<'_, LogChildren> {
+        let mut known = self.log_children.lock();
+        known.follow(&self.status.lock().log);
+        known
     }
 
-    /// A block's children never change, so the search ends as soon as it has found them all.
-    fn read_children(
-        &self,
-        volume: &Volume,
-        addresses: &[Address],
-        seen: &mut Deltas,
-    ) -> io::Result<Vec<Option<Children>>> {
-        let mut scan = |search: &mut Search, manifest: &Manifest| {
-            search.scan(manifest);
-            seen.scan(manifest);
-        };
-        let mut search = Search::new(addresses.iter().map(|address| (*address, None)));
-        let lacking =
-            |search: &Search| Vec::from_iter(addresses.iter().copied().filter(|it| search.children(it).is_none()));
-        let (log, _, cache) = self.consult(volume)?;
-        let batches = cache.mentions.of_children(addresses);
-        drop(cache);
-        log.scan_some(volume, self.chain, batches, |it| scan(&mut search, it))?;
-        let unfound = lacking(&search);
-        if unfound.is_empty() {
-            return Ok(addresses.iter().map(|address| search.children(address)).collect());
-        }
-        // Another lookup may have added batches to the cache meanwhile.
+    /// The checkpoint, if it is open and has all children that are not in memory.
+    pub(super) fn checkpoint_with_the_rest(&self) -> Option<Arc<Reader>> {
+        let (cache, log) = (self.lookup_cache.try_lock()?, self.log());
+        cache.reader.clone().filter(|_| cache.base == log.base && self.log_children.lock().covers(&log))
+    }
+
+    pub fn children(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
         let (log, reader, mut cache) = self.consult(volume)?;
-        let batches = cache.mentions.of_children(&unfound);
-        cache.catch_up(volume, self.chain, &log, |it| scan(&mut search, it))?;
+        // The leader adds its own batches, so this reads only after a trim or a change of leader.
+        let next_after = self.log_children().next_after().filter(|after| log.contains(*after) && *after < log.last());
+        if let Some(after) = next_after {
+            log.scan(volume, self.chain, after, log.last(), |manifest| self.log_children.lock().add(manifest))?;
+        }
+        let known = self.log_children.lock();
+        let (mut found, is_covered) = (Vec::from_iter(addresses.iter().map(|it| known.get(it))), known.covers(&log));
+        drop(known);
+        let lacking = |found: &[Option<Children>]| {
+            Vec::from_iter(addresses.iter().zip(found).filter(|(_, found)| found.is_none()).map(|(it, _)| *it))
+        };
+        let mut batches = BTreeSet::new();
+        if !is_covered && found.contains(&None) {
+            cache.catch_up(volume, self.chain, &log)?;
+            batches = cache.mentions.of_children(&lacking(&found));
+        }
         drop(cache);
-        log.scan_some(volume, self.chain, batches, |it| scan(&mut search, it))?;
-        let mut older = reader.children(&run_reader(volume, self.chain), &lacking(&search))?.into_iter();
-        Ok(addresses.iter().map(|address| search.children(address).or_else(|| older.next()?)).collect())
+        let mut search = Search::new(lacking(&found).into_iter().map(|address| (address, None)));
+        log.scan_some(volume, self.chain, batches, |it| search.scan(it))?;
+        found.iter_mut().zip(addresses).for_each(|(found, it)| *found = found.take().or_else(|| search.children(it)));
+        let mut older = reader.children(&run_reader(volume, self.chain), &lacking(&found))?.into_iter();
+        Ok(found.into_iter().map(|found| found.or_else(|| older.next()?)).collect())
     }
 
     pub(super) fn search(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Search> {
         let (log, reader, mut cache) = self.consult(volume)?;
-        cache.catch_up(volume, self.chain, &log, |_| ())?;
+        cache.catch_up(volume, self.chain, &log)?;
         let batches = cache.mentions.of_copies(addresses);
         drop(cache);
         let found = reader.locate(&run_reader(volume, self.chain), addresses)?;
@@ -127,6 +113,7 @@ impl Replica {
 
     /// Frees the cache of a log that has been replaced, unless a lookup is using it.
     pub(super) fn clear_lookup_cache(&self) {
+        *self.log_children.lock() = LogChildren::default();
         if let Some(mut cache) = self.lookup_cache.try_lock() {
             *cache = LookupCache::default();
         }

@@ -11,10 +11,10 @@
 mod catch_up;
 mod checkpoints;
 mod checks;
+mod children;
 mod claims;
 pub mod containers;
 mod cuts;
-mod delta_bases;
 mod deputy;
 mod device_check;
 mod extent;
@@ -23,10 +23,12 @@ mod fill;
 pub mod fragments;
 mod inventory;
 pub mod log;
+mod log_children;
 mod log_dropper;
 mod log_reader;
 mod log_scrubber;
 mod lookup;
+mod popular;
 mod quarantine_marks;
 mod read_queue;
 mod read_turns;
@@ -49,10 +51,10 @@ use gridvault_protocol::map::{DiskId, GridId, Map, Supernode};
 use gridvault_wire::{Fault, peer::Shard};
 
 use self::{
-    checkpoints::Checkpoints, claims::Claims, cuts::Cuts, deputy::Deputy, fill::Filler, fragments::FragmentReader,
-    inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber, quarantine_marks::QuarantineMarks,
-    read_queue::ReadQueue, replica::Promise, replicas::Replicas, saved_map::SavedMap, state_reader::StateReader,
-    sweep::Sweeper, terms::Terms,
+    checkpoints::Checkpoints, children::ChildrenReader, claims::Claims, cuts::Cuts, deputy::Deputy, fill::Filler,
+    fragments::FragmentReader, inventory::InventoryReader, log_reader::LogReader, log_scrubber::LogScrubber,
+    quarantine_marks::QuarantineMarks, read_queue::ReadQueue, replica::Promise, replicas::Replicas,
+    saved_map::SavedMap, state_reader::StateReader, sweep::Sweeper, terms::Terms,
 };
 use crate::{
     Node,
@@ -84,6 +86,8 @@ pub struct Peer {
     pub log_reader: LogReader,
     /// Serves logs and checkpoints to the leaders on this disk, which call it directly.
     pub state_reader: StateReader,
+    /// Finds the children of pointer blocks for those leaders.
+    pub children: ChildrenReader,
     /// Stands in for a leader that is gone. Answers `Testify`, `TellEnd`, `AtPeer` and `Salvage`.
     pub deputy: Arc<Deputy>,
     /// Serves restores and other disks' repairs. Answers `ReadFragments` and `CopyFragments`.
@@ -184,7 +188,8 @@ impl Peer {
         Arc::new(Self {
             terms: Arc::new(Terms::new(node, &store, &replicas, &saved_map, &checks, &sweeper)),
             log_reader: LogReader::new(node, &store, &replicas, &reads),
-            state_reader: StateReader::new(node, &store, &replicas, &reads, &checkpoints, &log_scrubber),
+            state_reader: StateReader::new(node, &store, &replicas, &checkpoints, &log_scrubber),
+            children: ChildrenReader::new(node, &replicas, &reads, &log_scrubber),
             fragment_reader: FragmentReader::new(node, &store, &reads),
             inventory: InventoryReader::new(node, &store, &replicas, &reads, &claims, &checks, &sweeper),
             quarantine_marks: QuarantineMarks::load(node, &store, &tasks),
@@ -244,6 +249,13 @@ fn scrub_pass(map: &LocalMap) -> u64 {
 /// Whether `map` has the shard's term, or a later term.
 fn has_reached(map: &Map, shard: &Shard) -> bool {
     map.descendants(shard.prefix).next().is_some_and(|descendant| descendant.term >= shard.term)
+}
+
+/// The owners of the supernode's other slots, while the shard's term lasts.
+fn other_owners(map: &LocalMap, shard: Shard) -> Vec<Shard> {
+    let Ok(map) = map.current() else { return Vec::new() };
+    let Ok(supernode) = supernode_of(&map, &shard) else { return Vec::new() };
+    Shard::all_of(supernode).filter(|other| other.is_owners(supernode) && other.holder != shard.holder).collect()
 }
 
 /// The shard's supernode, if the shard's term is its current term in `map`.

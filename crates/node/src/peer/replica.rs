@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     log::{Log, log_file},
+    log_children::LogChildren,
     lookup::LookupCache,
     scrub_pass,
 };
@@ -63,6 +64,8 @@ pub struct Replica {
     doubts: Arc<()>,
     /// Locked during blocking reads, and so only to be waited for on the disk's own threads.
     pub lookup_cache: Mutex<LookupCache>,
+    /// Never locked during a read.
+    pub(super) log_children: Mutex<LogChildren>,
     /// What is in the files, cached in memory. A change is recorded here only once it is durable.
     pub status: Mutex<ReplicaStatus>,
 }
@@ -95,8 +98,8 @@ pub(super) struct Rot {
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        let (write_lock, runs_lock, checking, doubts, lookup_cache, status) = Default::default();
-        Self { chain, write_lock, runs_lock, checking, doubts, lookup_cache, status }
+        let (write_lock, runs_lock, checking, doubts, lookup_cache, log_children, status) = Default::default();
+        Self { chain, write_lock, runs_lock, checking, doubts, lookup_cache, log_children, status }
     }
 
     /// Until the result is dropped, no other disk is told that it can count on this copy of the log.

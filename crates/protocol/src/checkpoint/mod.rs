@@ -14,7 +14,7 @@ mod writer;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    reader::{Children, Part, Reader},
+    reader::{Children, Part, Reader, children_on_page},
     run::{Checking, ReadAt, Run},
     writer::{Delta, Writer},
 };

@@ -140,8 +140,13 @@ impl Reader {
     }
 
     pub fn children(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
-        let rows = self.find(read, CHILDREN, addresses, |bytes| postcard::from_bytes::<Children>(bytes).ok())?;
-        rows.into_iter().map(|row| row.map(|children| children.ok_or(Corrupt.into())).transpose()).collect()
+        let rows = self.find(read, CHILDREN, addresses, parse_children)?;
+        Ok(rows.into_iter().map(Option::transpose).collect::<Result<_, _>>()?)
+    }
+
+    /// The pages that may have a block's children, the newest first. See [`children_on_page`].
+    pub fn pages_with_children(&self, address: &Address) -> impl Iterator<Item = (Run, Range<u64>)> {
+        self.runs.iter().rev().filter_map(|(run, directory)| Some((*run, directory.children.page_of(address)?)))
     }
 
     /// Looks up rows, in the newest run first. It reads no page twice, and reads each run's pages in order.
@@ -162,8 +167,7 @@ impl Reader {
             let look_up = |page: usize, bytes: &[u8]| {
                 let rows = rows_of(bytes, Part::ALL)?;
                 for &(_, index) in by_page[page] {
-                    let row = rows.binary_search_by_key(&addresses[index], |(address, _)| *address);
-                    found[index] = row.ok().map(|row| parse(rows[row].1));
+                    found[index] = row_of(&rows, &addresses[index]).map(&parse);
                 }
                 Ok(())
             };
@@ -182,6 +186,20 @@ impl Reader {
     pub(super) fn pages(&self, read: &impl ReadAt, first: usize, which: Which, part: Part) -> io::Result<Vec<Vec<u8>>> {
         self.runs.iter().skip(first).map(|(run, directory)| run.read(read, which(directory).span_of(part))).collect()
     }
+}
+
+/// The children of those `addresses` that are on one of the [`Reader::pages_with_children`].
+pub fn children_on_page(page: &[u8], addresses: &[Address]) -> Result<Vec<Option<Children>>, Corrupt> {
+    let rows = rows_of(page, Part::ALL)?;
+    addresses.iter().map(|address| row_of(&rows, address).map(parse_children).transpose()).collect()
+}
+
+fn row_of<'a>(rows: &[Row<'a>], address: &Address) -> Option<&'a [u8]> {
+    rows.binary_search_by_key(address, |(address, _)| *address).ok().map(|row| rows[row].1)
+}
+
+fn parse_children(bytes: &[u8]) -> Result<Children, Corrupt> {
+    postcard::from_bytes(bytes).map_err(|_| Corrupt)
 }
 
 /// The newest row for each address in `part`, given pages of several runs, the oldest first.
