@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
+    SLOTS,
     delta::MapDelta,
     frame,
     map::*,
@@ -25,7 +26,12 @@ fn main() {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|number| number.parse().expect("a number")).collect();
     let [nodes, disks, supernodes] = numbers[..] else { panic!("give NODES DISKS_PER_NODE SUPERNODES") };
     let (mut map, mut reports) = aged::grid(nodes, disks, supernodes);
-    running::measure(&map, &reports);
+    let newcomers = Vec::from_iter((nodes..nodes + nodes / 6).map(|it| node(it, disks)));
+    running::measure(&map, &reports, &newcomers);
+
+    let (founders, settings) = (Vec::from_iter(reports.values().cloned()), Settings::default());
+    let settings = Settings { slots_per_node: (supernodes * SLOTS as u64 / nodes) as u32, ..settings };
+    timed("forming", || placement::form(map.grid, map.receipt_key.clone(), map.salt, settings, 0, &founders));
 
     println!("{} supernodes; the map is {} kB", map.supernodes.len(), frame::encode(&map).len() / 1000);
     let stored = timed("storing it", || encode_map(&map).expect("it can be stored"));
@@ -42,9 +48,7 @@ fn main() {
 
     let (mut grown, mut all) = (map.clone(), reports.clone());
     let admit = |report| (placement::admit(&mut grown, &report, |_| true).expect("it is new"), report);
-    timed("admitting a sixth more nodes", || {
-        all.extend((nodes..nodes + nodes / 6).map(|it| node(it, disks)).map(admit))
-    });
+    timed("admitting a sixth more nodes", || all.extend(newcomers.into_iter().map(admit)));
     let health_view = HealthView::new(&grown, &all);
     let moves = timed("a plan for a sixth more nodes", || placement::plan(&grown, &health_view)).moves;
     println!("its moves: {}, {:016x}", moves.len(), xxh3_64(format!("{moves:?}").as_bytes()));

@@ -3,9 +3,9 @@
 
 use std::{
     collections::BTreeMap,
-    future::ready,
+    future::{pending, ready},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -18,7 +18,7 @@ use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, encode_map}
 use gridvault_platform::*;
 use gridvault_protocol::{map::*, report::*, roll_call::Presence, state::State, usage::Sums};
 use gridvault_wire::{
-    Incoming, Request, control::*, decode_reply, encode_request, names::ReadNames, roll_call::*, usage::*,
+    Fault, Incoming, Request, control::*, decode_reply, encode_request, names::ReadNames, roll_call::*, usage::*,
 };
 use parking_lot::Mutex;
 use rustix::time::ClockId;
@@ -39,6 +39,7 @@ struct World {
     node_thread: Handle,
     /// By their endpoints. A node has no report while it is answering, or once it has died.
     nodes: BTreeMap<String, (NodeId, Mutex<Option<NodeReport>>)>,
+    frozen: OnceLock<NodeId>,
     /// The newest map that any node has been sent, and the reports of each node's leaders under it.
     map: Mutex<(Arc<Map>, Leaders)>,
     registry: Mutex<BTreeMap<String, (Revision, Bytes)>>,
@@ -49,17 +50,19 @@ struct World {
     registry_bytes: AtomicU64,
 }
 
-pub fn measure(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) {
+/// The `newcomers` join in the last phase, in this order.
+pub fn measure(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, newcomers: &[NodeReport]) {
     let runtime =
         |threads| Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("it starts");
     let (coordinator_threads, node_thread) = (runtime(2), runtime(1));
     let by_endpoint =
-        |(id, it): (&NodeId, &NodeReport)| (it.info.peer_endpoint.clone(), (*id, Some(it.clone()).into()));
+        |(id, it): (u32, &NodeReport)| (it.info.peer_endpoint.clone(), (NodeId(id), Some(it.clone()).into()));
     let stored = (Revision(0), encode_map(map).expect("it can be stored").into());
     let world = Arc::new(World {
         coordinator_threads: coordinator_threads.handle().clone(),
         node_thread: node_thread.handle().clone(),
-        nodes: reports.iter().map(by_endpoint).collect(),
+        nodes: (0..).zip(reports.values().chain(newcomers)).map(by_endpoint).collect(),
+        frozen: OnceLock::new(),
         map: Mutex::new(with_leaders(map.clone().into())),
         registry: Mutex::new([(MAP_KEY.into(), stored)].into()),
         is_night: false.into(),
@@ -77,7 +80,7 @@ pub fn measure(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) {
     };
     coordinator_threads.block_on(async {
         let platform = Platform { host: world.clone(), network: Arc::new(Wires(world.clone())) };
-        world.go_through_a_night(Coordinator::start(config, platform, world.clone())).await;
+        world.go_through_a_night(Coordinator::start(config, platform, world.clone()), newcomers).await;
     });
 }
 
@@ -90,7 +93,7 @@ fn with_leaders(map: Arc<Map>) -> (Arc<Map>, Leaders) {
 }
 
 impl World {
-    async fn go_through_a_night(&self, coordinator: Arc<Coordinator>) {
+    async fn go_through_a_night(&self, coordinator: Arc<Coordinator>, newcomers: &[NodeReport]) {
         let until_idle = async {
             let mut version = None;
             while version.replace(self.map.lock().0.version) != version {
@@ -118,17 +121,39 @@ impl World {
 
         let (dead, report) = self.nodes.values().next().expect("there are nodes");
         while report.lock().take().is_none() {}
-        let failover = async {
-            let led = Vec::from_iter(self.map.lock().0.supernodes.values().cloned());
-            let has_it = |supernode: &Supernode| supernode.slots.iter().any(|slot| slot.owner.node == *dead);
-            for supernode in led.into_iter().filter(has_it) {
-                while has_it(&self.map.lock().0.supernodes[&supernode.prefix]) {
-                    sleep(Duration::from_millis(10)).await;
-                }
-            }
-        };
-        self.phase("from a node's death until the map has all its stand-ins", failover).await;
+        self.phase("from a node's death until the map has all its stand-ins", self.until_replaced(*dead)).await;
         self.phase("while that node is away", sleep(PHASE)).await;
+
+        let frozen = *self.frozen.get_or_init(|| NodeId(dead.0 + 1));
+        self.phase("from another's freeze until the map has all its stand-ins", self.until_replaced(frozen)).await;
+        self.phase("while both are away", sleep(PHASE)).await;
+
+        let growth = async {
+            for report in newcomers {
+                let request = encode_request(&Register(report.clone())).expect("it is short");
+                coordinator.clone().handle(request.joined()).await;
+            }
+            sleep(PHASE).await;
+        };
+        let before = self.map.lock().0.clone();
+        self.phase("while a sixth more nodes join", growth).await;
+        let after = self.map.lock().0.clone();
+        let changed = after.supernodes.values().filter(|it| before.supernodes.get(&it.prefix) != Some(it)).count();
+        let moved = after.slots().filter(|slot| !before.nodes.contains_key(&slot.owner.node)).count();
+        println!(
+            "by then, {moved} slots had moved, in {changed} supernodes and {} maps",
+            after.version - before.version
+        );
+    }
+
+    async fn until_replaced(&self, node: NodeId) {
+        let map = self.map.lock().0.clone();
+        let has_it = |supernode: &Supernode| supernode.slots.iter().any(|slot| slot.owner.node == node);
+        for prefix in map.supernodes.keys() {
+            while self.map.lock().0.supernodes.get(prefix).is_some_and(has_it) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
     }
 
     async fn phase(&self, name: &str, work: impl Future<Output = ()>) {
@@ -179,6 +204,9 @@ impl World {
 
     async fn answer(&self, to: &str, request: Bytes) -> Option<Bytes> {
         let ((node, stored), request) = (&self.nodes[to], Incoming::parse(request, &Default::default()).ok()?);
+        if self.frozen.get() == Some(node) {
+            return pending().await;
+        }
         let mut report = stored.lock().take()?;
         let presence = |report: &NodeReport| Presence {
             disks: report.disks.iter().map(|disk| (disk.id, disk.mount)).collect(),
@@ -208,8 +236,9 @@ impl World {
                 request.serve(|ReadUsage(asked)| ready(Ok(asked.iter().map(|it| usage(&report, it.0)).collect()))).await
             }
             ReadNames::KIND => {
-                let term = |leader: Leader| self.map.lock().0.supernodes[&leader.prefix].term;
-                request.serve(|it: ReadNames| ready(Ok(((term(it.leader), 0), Default::default())))).await
+                let term = |leader: Leader| self.map.lock().0.supernodes.get(&leader.prefix).map(|it| it.term);
+                let names = |it: ReadNames| Ok(((term(it.leader).ok_or(Fault::Misdirected)?, 0), Default::default()));
+                request.serve(|it| ready(names(it))).await
             }
             Fence::KIND => request.serve(log_end).await,
             Adopt::KIND => request.serve(|_: Adopt| ready(Ok(()))).await,
