@@ -268,11 +268,9 @@ impl Active {
         for refusal in placement::refresh(&mut map, &watch.reports) {
             coordinator.warn(refusal.to_string());
         }
-        for report in coordinator.registrations.take(&map) {
-            if let Err(refusal) = placement::admit(&mut map, &report, |node| !watch.is_down(node)) {
-                coordinator.warn(refusal.to_string());
-            }
-        }
+        let registered = coordinator.registrations.take(&map);
+        let admitted = placement::admit_all(&mut map, &registered, |node| !watch.is_down(node));
+        admitted.into_iter().filter_map(Result::err).for_each(|refusal| coordinator.warn(refusal.to_string()));
 
         map.time = map.recorded_time();
         map.time.refresh(watch.reports.values());

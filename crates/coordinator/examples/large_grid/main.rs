@@ -47,8 +47,8 @@ fn main() {
     timed("reading every node's", || heartbeats.iter().map(decode).collect::<Vec<_>>());
 
     let (mut grown, mut all) = (map.clone(), reports.clone());
-    let admit = |report| (placement::admit(&mut grown, &report, |_| true).expect("it is new"), report);
-    timed("admitting a sixth more nodes", || all.extend(newcomers.into_iter().map(admit)));
+    let admitted = timed("admitting a sixth more nodes", || placement::admit_all(&mut grown, &newcomers, |_| true));
+    all.extend(admitted.into_iter().map(|node| node.expect("it is new")).zip(newcomers));
     let health_view = HealthView::new(&grown, &all);
     let moves = timed("a plan for a sixth more nodes", || placement::plan(&grown, &health_view)).moves;
     println!("its moves: {}, {:016x}", moves.len(), xxh3_64(format!("{moves:?}").as_bytes()));

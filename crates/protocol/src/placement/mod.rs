@@ -39,7 +39,7 @@ pub use health_view::{HealthView, Holding, Keepers};
 pub(crate) use layout::FULL_ENOUGH;
 pub use layout::Layout;
 pub use loss::Losses;
-pub use membership::{Refusal, admit, drain, drain_if_there_is_room, forget, refresh};
+pub use membership::{Refusal, admit, admit_all, drain, drain_if_there_is_room, forget, refresh};
 pub use merge::merge;
 pub use preview::preview;
 pub use sidelines::{SIDELINED_FOR, Sideline, review_sidelines};
