@@ -427,3 +427,5 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - [4920](4920-checking-the-tests-that-changed.md) Checking the tests that changed after 1870718e
 - 4930 [The night on separate machines, after the cures](4930-the-night-on-separate-machines-after-the-cures.md)
 - 5780 [PostgreSQL's hook reads the records, and the recovery's target](5780-the-hook-reads-the-records.md)
+- 5750 [What the new placement costs the coordinator](5750-what-the-new-placement-costs-the-coordinator.md)
+- 5751 [Growth in half the terms, and splits that do not wait for the whole grid](5751-fewer-terms-and-no-waiting-for-splits.md)

@@ -1,12 +1,12 @@
 //! Which of the planned splits the disks have room for (R13).
 //!
 //! A split takes room until it is over, and holds up the moves of its supernode, which would free some. One full disk stops
-//! nearly all backups. So on disks that are nearly full, moves and repairs go first.
+//! nearly all backups. So on a disk that is nearly full, its own moves and repairs go first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    HealthView, NEARLY_FULL,
+    HealthView, Move, NEARLY_FULL,
     layout::{FULL_ENOUGH, is_rebalancing},
 };
 use crate::{
@@ -21,13 +21,16 @@ pub(super) fn with_room<'a>(
     map: &Map,
     health_view: &HealthView,
     due: impl Iterator<Item = &'a Supernode>,
-    has_planned_moves: bool,
+    planned_moves: &[Move],
 ) -> Vec<Prefix> {
     let mut due = due.peekable();
     let Some(first) = due.peek().map(|supernode| supernode.prefix) else { return Vec::new() };
-    let has_a_move =
-        |it: &Supernode| (0..SLOTS).any(|at| it.slots[at].absent_owner.is_none() && health_view.is_moving(it, at));
-    let share = if has_planned_moves || map.supernodes.values().any(has_a_move) { NEARLY_FULL } else { FULL_ENOUGH };
+    let mut in_a_move = BTreeSet::from_iter(planned_moves.iter().flat_map(|step| [step.from, step.to]));
+    for supernode in map.supernodes.values() {
+        let is_moving =
+            |at: &usize| supernode.slots[*at].absent_owner.is_none() && health_view.is_moving(supernode, *at);
+        in_a_move.extend((0..SLOTS).filter(is_moving).flat_map(|at| supernode.slots[at].holders()));
+    }
 
     let mut taken = BTreeMap::<Holder, f64>::new();
     let take = |taken: &mut BTreeMap<Holder, f64>, supernode: &Supernode, bytes: f64| {
@@ -41,6 +44,7 @@ pub(super) fn with_room<'a>(
         let bytes = passing_bytes(map, health_view, supernode);
         let fits = |owner: Holder| {
             let needed = taken.get(&owner).unwrap_or(&0.0) + bytes;
+            let share = if in_a_move.contains(&owner) { NEARLY_FULL } else { FULL_ENOUGH };
             health_view.disk(owner).is_some_and(|it| it.used_bytes as f64 + needed <= share * it.limit_bytes as f64)
         };
         if supernode.slots.iter().all(|slot| fits(slot.owner)) {
@@ -48,7 +52,7 @@ pub(super) fn with_room<'a>(
             begun.push(supernode.prefix);
         }
     }
-    let is_last_resort = begun.is_empty() && !has_planned_moves && !is_rebalancing(map, health_view);
+    let is_last_resort = begun.is_empty() && planned_moves.is_empty() && !is_rebalancing(map, health_view);
     if is_last_resort { vec![first] } else { begun }
 }
 

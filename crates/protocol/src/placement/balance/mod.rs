@@ -44,6 +44,8 @@ const MOVING_PER_SUPERNODE: usize = 2;
 /// The most slots that move onto one disk at once. Few, so that the plan can still change when more nodes arrive, and
 /// since a slot frees its old disk only once all of it has moved.
 const MOVING_PER_DISK: usize = 4;
+/// So many more may come along in terms that end for another move anyway.
+const COMING_ALONG: usize = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
@@ -119,6 +121,7 @@ fn plan_what_must_move<'a>(map: &Map, health_view: &'a HealthView) -> Planner<'a
         layout: Layout::new(map, health_view),
         supernodes: map.supernodes.clone(),
         movable: BTreeMap::new(),
+        moves_in: BTreeMap::new(),
         plan: Plan::default(),
     };
     // A plan that counted on a move that cannot begin would shuffle the others for ever.
@@ -166,7 +169,7 @@ impl Plan {
         // Writes wait while both children copy the log, and a split cuts short the checkpoint that would trim it.
         let is_trimmed = |it: &&Supernode| health_view.survey(it).is_some_and(|survey| !survey.awaits_checkpoint);
         let splits = self.splits.iter().filter_map(whole).filter(is_trimmed);
-        let splits = splits::with_room(map, health_view, splits, !self.moves.is_empty());
+        let splits = splits::with_room(map, health_view, splits, &self.moves);
         planned_changes.extend(splits.into_iter().map(|prefix| (prefix, PlannedChange::Split)));
         for (prefix, &slot) in &self.leaders {
             if whole(prefix).is_some_and(|supernode| may_lead(supernode.slots[usize::from(slot)].owner)) {
@@ -197,11 +200,8 @@ impl Plan {
             };
             let moving = (0..SLOTS).filter(is_moving).count() + moves.get(&step.prefix).map_or(0, Vec::len);
             let arriving = arriving.entry(step.to).or_default();
-            if is_rewritten
-                && !is_moving(&step.slot.into())
-                && moving < MOVING_PER_SUPERNODE
-                && *arriving < MOVING_PER_DISK
-            {
+            let most = MOVING_PER_DISK + if moves.contains_key(&step.prefix) { COMING_ALONG } else { 0 };
+            if is_rewritten && !is_moving(&step.slot.into()) && moving < MOVING_PER_SUPERNODE && *arriving < most {
                 *arriving += 1;
                 moves.entry(step.prefix).or_default().push((step.slot, step.to));
             }
@@ -257,6 +257,8 @@ struct Planner<'a> {
     supernodes: imbl::OrdMap<Prefix, Supernode>,
     /// The slots that each disk could give away. None is moved twice.
     movable: BTreeMap<Holder, Vec<(Prefix, usize)>>,
+    /// How many moves the plan has for each supernode. Those that share a term make its writes wait only once.
+    moves_in: BTreeMap<Prefix, usize>,
     plan: Plan,
 }
 
@@ -302,6 +304,7 @@ impl Planner<'_> {
         supernode.slots[index].mount = None;
         self.layout.add(supernode, self.health_view);
         self.movable.entry(from).or_default().retain(|assignment| *assignment != (prefix, index));
+        *self.moves_in.entry(prefix).or_default() += 1;
         self.plan.moves.push(Move { prefix, slot: index as u8, from, to });
     }
 
@@ -388,10 +391,12 @@ impl Planner<'_> {
                     (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
                 // A supernode with lost blocks may free no space on the disk that it leaves (R20).
                 let frees_nothing = has_lost_blocks(supernode, self.health_view);
+                let needs_a_term = self.moves_in.get(&prefix).is_none_or(|moves| moves % MOVING_PER_SUPERNODE == 0);
                 let rank = (
                     arriving,
                     frees_nothing,
                     load_after > HEAVY * mean,
+                    needs_a_term,
                     behind(supernode),
                     leads,
                     tiebreak(prefix, to),

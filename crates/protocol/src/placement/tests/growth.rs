@@ -320,3 +320,44 @@ fn r12_no_larger_server_gets_a_fourth_slot() {
         assert_eq!(grid.status().margin.hosts, 1);
     }
 }
+
+/// Grows 240 nodes by a sixth, with no more changes at once than the coordinator allows. Each is over before the next
+/// begin. Returns the changes of each turn.
+fn turns_of_growth(percent_full: u64) -> Vec<Vec<PlannedChange>> {
+    let (mut grid, mut turns) = (Grid::new(alike(0..240)), Vec::new());
+    grid.compressed_bytes = 240 * TB * percent_full / 100 * 9 / 12;
+    grid.add(alike(240..280));
+    while turns.len() < 200 {
+        grid.work();
+        grid.release(true);
+        let health_view = grid.health_view();
+        let changes = plan(&grid.map, &health_view).planned_changes(&grid.map, &health_view);
+        if changes.is_empty() {
+            assert!(grid.status().settled && grid.fullest() <= 1.1);
+            return turns;
+        }
+        let (splits, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(|it| it.1 == PlannedChange::Split);
+        let begun = Vec::from_iter(splits.into_iter().take(2).chain(others).take(20));
+        turns.push(begun.iter().map(|(_, change)| change.clone()).collect());
+        grid.end_terms(
+            begun.into_iter().map(|(it, change)| (it, Cause { planned_change: Some(change), ..Cause::default() })),
+        );
+    }
+    panic!("the grid does not settle");
+}
+
+#[test]
+fn most_terms_that_growth_ends_move_two_slots() {
+    let moves = |change| if let PlannedChange::Move(moves) = change { Some(moves.len()) } else { None };
+    let terms = Vec::from_iter(turns_of_growth(50).into_iter().flatten().filter_map(moves));
+    let slots: usize = terms.iter().sum();
+    assert!(slots > 400 && terms.len() * 10 < slots * 6, "{slots} slots in {} terms", terms.len());
+}
+
+#[test]
+fn r13_on_nearly_full_disks_a_split_waits_only_for_the_moves_of_its_own_disks() {
+    let has_both = |turn: &Vec<PlannedChange>| {
+        turn.contains(&PlannedChange::Split) && turn.iter().any(|it| matches!(it, PlannedChange::Move(_)))
+    };
+    assert!(turns_of_growth(88).iter().any(has_both));
+}
