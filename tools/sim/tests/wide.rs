@@ -1,11 +1,15 @@
 //! R19: scenarios of clients whose metadata outweighs their data. The rig checks what every round holds in memory.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use gridvault_api::AdminCommand;
 use gridvault_protocol::limits::Limits;
 use gridvault_sim::{DiskFault, Hardware, Leg, ProcessFault, Shape, SimGrid, WideTree};
-use gridvault_wire::round::{Conclude, Phase, Pull};
+use gridvault_wire::round::{Conclude, Phase, Pull, Step};
 
 /// 384 KB of children, and 3 KB of data.
 const SAME_CHILDREN: WideTree = WideTree {
@@ -58,6 +62,38 @@ fn r18_a_pull_goes_on_where_it_was_when_its_sender_has_a_new_leader() {
     grid.calm();
     grid.collect();
     grid.assert_reached("a replayed part of a round");
+}
+
+#[test]
+fn r18_while_a_new_leader_is_slow_to_replay_its_part_the_others_pull_nothing_twice_and_ask_it_seldom() {
+    let grid = grid_with(|shape| (shape.settings.slots_per_node, shape.limits) = (6, Limits::default()));
+    grid.write_tree(SAME_CHILDREN).unwrap();
+    grid.settle();
+    let (epoch, dead, first) =
+        (grid.epoch(), grid.peers()[..1].to_vec(), *grid.map().supernodes.keys().next().unwrap());
+    grid.hold(Leg::Request, |_, _: Pull| true);
+    grid.execute(AdminCommand::Collect { audit: false });
+    while !grid.has_reached("a held request") {
+        grid.wait(Duration::from_millis(10));
+    }
+    grid.strike(&dead, ProcessFault::Kill);
+    grid.let_go();
+    grid.hold(Leg::Request, move |_, step: Step| step.leader.prefix == first);
+    grid.wait(Duration::from_secs(8));
+    let pulls = Arc::new(Mutex::new(BTreeMap::<_, usize>::new()));
+    let counted = pulls.clone();
+    grid.hold(Leg::Request, move |_, pull: Pull| {
+        let is_awaited = pull.leaders.iter().any(|(leader, _)| leader.prefix == first);
+        *counted.lock().unwrap().entry((pull.prefix, is_awaited)).or_default() += 1;
+        false
+    });
+    grid.wait(Duration::from_secs(10));
+    let pulls = pulls.lock().unwrap().clone();
+    assert!(!pulls.is_empty() && pulls.iter().all(|((_, is_awaited), count)| *is_awaited && *count < 40), "{pulls:?}");
+    grid.let_go();
+    grid.wait_for_map(|map| map.collection.epoch > epoch.next());
+    grid.calm();
+    grid.collect();
 }
 
 #[test]

@@ -20,7 +20,7 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::sorted::{Cursor, ListWriter, SortedList, Sorter, Value};
+pub use self::sorted::{Cursor, ListPage, ListWriter, PageRows, SortedList, Sorter, Value};
 use crate::{frame::Corrupt, limits::Limits};
 
 /// Buffers are sized as if the limit were at least this, so that each has room for a few rows.

@@ -79,9 +79,10 @@ impl<V: Value> SortedList<V> {
         self.pages.iter().map(|page| (page.0, page.1.length() / (ADDRESS_BYTES + V::BYTES)))
     }
 
-    /// Whether reading it may block.
-    pub fn is_spilled(&self) -> bool {
-        self.pages.iter().any(|page| page.1.is_spilled())
+    /// The pages that have rows from `first` on.
+    pub fn pages_from(&self, first: Address) -> impl Iterator<Item = ListPage<V>> {
+        let pages = &self.pages[self.pages.partition_point(|page| page.0 < first)..];
+        pages.iter().map(|page| ListPage(page.clone(), PhantomData))
     }
 
     /// The rows from `first` on.
@@ -90,6 +91,37 @@ impl<V: Value> SortedList<V> {
         let mut cursor = Cursor::over([Self { pages: pages.to_vec(), ..*self }]);
         cursor.skip_to(first)?;
         Ok(cursor)
+    }
+}
+
+/// One page of a list, for readers that share it.
+#[derive(Clone)]
+pub struct ListPage<V>(Arc<(Address, Page)>, PhantomData<V>);
+
+impl<V: Value> ListPage<V> {
+    pub fn last(&self) -> Address {
+        self.0.0
+    }
+
+    pub fn is_spilled(&self) -> bool {
+        self.0.1.is_spilled()
+    }
+
+    /// Blocks if the page is spilled.
+    pub fn read(&self) -> io::Result<PageRows<V>> {
+        Ok(PageRows(self.0.1.read()?, PhantomData))
+    }
+}
+
+/// A page that has been read. Clones share it.
+#[derive(Clone)]
+pub struct PageRows<V>(Arc<[u8]>, PhantomData<V>);
+
+impl<V: Value> PageRows<V> {
+    /// The rows from `first` on.
+    pub fn starting_at(&self, first: Address) -> impl Iterator<Item = (Address, V)> {
+        let rows = self.0.chunks_exact(ADDRESS_BYTES + V::BYTES).filter_map(<[u8]>::split_first_chunk);
+        rows.skip_while(move |row| Address(*row.0) < first).map(|(address, value)| (Address(*address), V::read(value)))
     }
 }
 

@@ -4,7 +4,7 @@
 //! supernodes. The leader keeps those changes, and the other leaders pull their shares. Since a pull can be repeated, a
 //! new leader can replay its part after a failover (R18).
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_block::Address;
@@ -13,7 +13,7 @@ use gridvault_protocol::{
     prefix::Prefix,
     region::Region,
     round::Changes,
-    spill::Workspace,
+    spill::{ListPage, PageRows, Workspace},
 };
 use gridvault_wire::{
     Fault,
@@ -22,10 +22,11 @@ use gridvault_wire::{
 };
 use tokio::time::Instant;
 
-use super::{Collector, Sent, TIMEOUT};
+use super::{Collector, TIMEOUT};
 
 const PULLS_AT_ONCE: usize = 16;
-const PULL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// The pause before a sender that has failed is asked again. It doubles, since all leaders may be waiting for that one.
+const PULL_AGAIN_AFTER: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_millis(800);
 /// How often the timeout of a level's pulls may double, for senders that are up and slow.
 const MOST_DOUBLINGS: u32 = 6;
 const CHANGE_BYTES: usize = size_of::<(Address, u64)>();
@@ -33,8 +34,16 @@ const CHANGE_BYTES: usize = size_of::<(Address, u64)>();
 /// Leaders on one node, each with the address from which its changes have yet to be pulled.
 type Senders = (NodeId, Vec<(map::Leader, Address)>);
 
+/// What a leader has pulled for one level, and what it has yet to.
+pub(super) struct Receiving {
+    level: usize,
+    received: Changes,
+    /// Senders, each with the address from which its changes have yet to be pulled.
+    unheard: Vec<(Prefix, Address)>,
+}
+
 /// The replies to all the pulls that are under way take a quarter of a round's buffer limit.
-fn changes_per_pull(workspace: &Workspace) -> usize {
+pub(super) fn changes_per_pull(workspace: &Workspace) -> usize {
     workspace.buffer_items(4 * PULLS_AT_ONCE, CHANGE_BYTES)
 }
 
@@ -53,36 +62,44 @@ impl Collector {
         let senders = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, Fault>>()?;
         let mut changes = Vec::new();
         for (index, (collector, sent, from)) in (0..).zip(senders) {
-            let is_spilled = sent.is_spilled;
-            let read = move || read_share(&sent, prefix, from, &mut changes).map(|more| (changes, more));
-            let read = if is_spilled { collector.chain.disk.store.run(|_| read()).await.ok() } else { read().ok() };
-            let more;
-            (changes, more) = read.ok_or_else(|| Fault::NotNow("a leader cannot read what it has sent".into()))?;
-            if let Some(from) = more {
+            if let Some(from) = sent.add_share(prefix, from, &mut changes, |page| collector.read_page(page)).await? {
                 return Ok(Pulled { changes, more: Some((index, from)) });
             }
         }
         Ok(Pulled { changes, more: None })
     }
 
-    /// Pulls all the changes that `senders` sent to this supernode in `level`.
+    async fn read_page(&self, page: ListPage<u64>) -> Result<PageRows<u64>, Fault> {
+        let store = &self.chain.disk.store;
+        store.rest(Urgency::High).await;
+        let read = store.in_background(Urgency::High, store.run(move |_| page.read())).await;
+        read.map_err(|_| Fault::NotNow("a leader cannot read what it has sent".into()))
+    }
+
+    /// Pulls all the changes that `senders` sent to this supernode in the level before `level`.
     ///
     /// In a growing grid some sender always has a new leader, so the changes received so far are kept while that leader
-    /// replays its part. The pull then resumes at the address that it had reached. This is exact even if the sender has
-    /// split since: for each address, the sender's children together send what it sent.
+    /// replays its part, even if that outlasts the coordinator's request. The pull then resumes at the address that it had
+    /// reached. This is exact even if the sender has split since: for each address, the sender's children together send
+    /// what it sent.
     pub(super) async fn receive(
         &self,
         workspace: &Workspace,
         round: RoundId,
-        level: u32,
+        level: usize,
         senders: &Region,
     ) -> Result<Changes, Fault> {
-        let (mut last_reply, prefix, mut received) =
-            (Instant::now(), self.chain.supernode.prefix, Changes::new(workspace));
+        let (mut last_reply, prefix, map) = (Instant::now(), self.chain.supernode.prefix, self.map.current()?);
         let from_the_start = |sender: &&map::Supernode| (sender.prefix, *prefix.addresses().start());
-        let mut unheard: Vec<_> = senders.supernodes(&*self.map.current()?).iter().map(from_the_start).collect();
+        let so_far = self.rounds.receiving.lock().take().filter(|it| it.level == level);
+        let Receiving { mut received, mut unheard, .. } = so_far.unwrap_or_else(|| Receiving {
+            level,
+            received: Changes::new(workspace),
+            unheard: senders.supernodes(&map).iter().map(from_the_start).collect(),
+        });
+        drop(map);
         let pull = async |(node, leaders): Senders, doublings: u32| {
-            let pull = Pull { leaders, round, level, prefix };
+            let pull = Pull { leaders, round, level: level.saturating_sub(1) as u32, prefix };
             let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
             let (asked, timeout) = (Instant::now(), TIMEOUT * (1 << doublings));
             let pulled = self.rpc.download(node, &pull, timeout).await;
@@ -90,9 +107,9 @@ impl Collector {
             let is_slow = asked.elapsed() >= timeout && self.rpc.has_answered_within(node, TIMEOUT);
             (pulled, (node, pull.leaders), (is_slow && doublings < MOST_DOUBLINGS).then_some(doublings + 1))
         };
-        let mut doublings = 0;
+        let (mut doublings, mut pause) = (0, *PULL_AGAIN_AFTER.start());
         loop {
-            let mut waiting = self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter();
+            let (mut waiting, mut failure) = (self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter(), None);
             let mut pulls: FuturesUnordered<_> =
                 waiting.by_ref().take(PULLS_AT_ONCE).map(|it| pull(it, doublings)).collect();
             while let Some((pulled, senders, longer)) = pulls.next().await {
@@ -109,18 +126,21 @@ impl Collector {
                         rest
                     }
                     Err(_) if longer.is_some() => Some(senders),
-                    Err(fault) if last_reply.elapsed() > TIMEOUT / 2 => return Err(fault),
-                    Err(_) => {
+                    Err(fault) => {
                         unheard.extend(senders.1.iter().map(|(leader, from)| (leader.prefix, *from)));
+                        failure = Some(fault);
                         None
                     }
                 };
                 pulls.extend(rest.or_else(|| waiting.next()).map(|it| pull(it, doublings)));
             }
-            if unheard.is_empty() {
-                return Ok(received);
+            let Some(fault) = failure else { return Ok(received) };
+            if last_reply.elapsed() > TIMEOUT / 2 {
+                *self.rounds.receiving.lock() = Some(Receiving { level, received, unheard });
+                return Err(fault);
             }
-            tokio::time::sleep(PULL_AGAIN_AFTER).await;
+            tokio::time::sleep(pause).await;
+            pause = (2 * pause).min(*PULL_AGAIN_AFTER.end());
         }
     }
 
@@ -154,22 +174,4 @@ fn still_to_pull((node, mut leaders): Senders, pulled: &Pulled) -> Result<Option
     leaders.drain(..index as usize);
     leaders[0].1 = from;
     Ok(Some((node, leaders)))
-}
-
-/// Adds to `reply` the changes under `prefix`, starting at `from`. Returns the address of the first change that did not
-/// fit.
-fn read_share(
-    sent: &Sent,
-    prefix: Prefix,
-    from: Address,
-    reply: &mut Vec<(Address, u64)>,
-) -> io::Result<Option<Address>> {
-    let (mut rows, most) = (sent.changes.rows_from(from)?, changes_per_pull(&sent.workspace));
-    while let Some(change @ (address, _)) = rows.next_row()?.filter(|(address, _)| prefix.contains(address)) {
-        if reply.len() >= most {
-            return Ok(Some(address));
-        }
-        reply.push(change);
-    }
-    Ok(None)
 }

@@ -13,6 +13,7 @@
 //! replays its part (R18). The counting itself is in `protocol/round.rs`, and the reconciler frees the disk space.
 
 mod exchange;
+mod sent;
 
 use std::{
     io,
@@ -28,10 +29,9 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::{Record, RefCount},
     map::Position,
-    prefix::Prefix,
     region::Region,
     round::{Failure, Phase, Round, Sending},
-    spill::{SortedList, Workspace},
+    spill::Workspace,
     state::State,
 };
 use gridvault_wire::{
@@ -42,6 +42,10 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use self::{
+    exchange::{Receiving, changes_per_pull},
+    sent::Sent,
+};
 use super::{chain::Chain, sequencer::Sequencer};
 use crate::{Node, budget::Budget, local_map::LocalMap, rpc::Rpc};
 
@@ -50,33 +54,10 @@ const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const ROUND_RESULT_FRACTION: usize = 32;
 /// In a large checkpoint, the children of each take a seek. In a log, all of them take a few.
 const PARENTS_PER_PIECE: usize = 512;
-const ROWS_PER_REGION_STEP: usize = 4096;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A round's working data can be as large as a checkpoint, and an epoch lasts for hours. So the data is dropped this
 /// long after the round result. If a slow leader needs it after all, the coordinator has everyone run the round again.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
-
-/// The reference count changes that a supernode has sent in one level, kept for other leaders to pull.
-struct Sent {
-    workspace: Workspace,
-    changes: SortedList<u64>,
-    is_spilled: bool,
-    /// Covers the addresses of all the changes, so that the coordinator knows who must pull them.
-    region: Region,
-}
-
-impl Sent {
-    fn new(workspace: Workspace, sending: Sending) -> io::Result<Self> {
-        let changes = sending.finish()?;
-        let (mut rows, mut region) = (changes.rows_from(*Prefix::ALL.addresses().start())?, Region::default());
-        while rows.peek()?.is_some() {
-            let some = std::iter::from_fn(|| rows.next_row().transpose()).take(ROWS_PER_REGION_STEP);
-            let some: Vec<_> = some.map(|row| Ok(Prefix::of(&row?.0))).collect::<io::Result<_>>()?;
-            region = Region::around(region.prefixes().chain(some));
-        }
-        Ok(Self { workspace, is_spilled: changes.is_spilled(), changes, region })
-    }
-}
 
 /// The working data of the current round.
 #[derive(Default)]
@@ -87,6 +68,8 @@ struct Rounds {
     /// What was sent in each level so far. It is kept for a while after the round result, so that another supernode's
     /// new leader can replay its part (R18).
     sent: Mutex<(RoundId, Vec<Arc<Sent>>)>,
+    /// The next level's pulls, if they have been given up half way. The coordinator asks again, and they go on from there.
+    receiving: Mutex<Option<Receiving>>,
     /// Whether the audit agrees with `round`, once that is known. The comparison can outlast any request.
     audit_agrees: Mutex<Option<bool>>,
     /// Counts the coordinator's requests, to tell whether the round is still in use.
@@ -103,7 +86,7 @@ impl Rounds {
         tokio::time::sleep(FORGET_AFTER).await;
         let mut round = self.round.lock().await;
         if self.requests.load(Relaxed) == requests {
-            (*round, *self.sent.lock()) = Default::default();
+            (*round, *self.sent.lock(), *self.receiving.lock()) = Default::default();
         }
     }
 }
@@ -229,7 +212,8 @@ impl Collector {
             None => {
                 let workspace = self.chain.disk.state_reader.workspace();
                 let round = Round::new(workspace.clone()).with(step.recounting.clone());
-                (*held, *self.rounds.sent.lock()) = (Some(round), (id, Vec::new()));
+                (*held, *self.rounds.sent.lock(), *self.rounds.receiving.lock()) =
+                    (Some(round), (id, Vec::new()), None);
                 workspace
             }
         };
@@ -239,7 +223,7 @@ impl Collector {
         }
         for (number, Level { phase, senders }) in levels.iter().enumerate().skip(done) {
             *self.rounds.audit_agrees.lock() = None;
-            let received = self.receive(&workspace, id, number.saturating_sub(1) as u32, senders).await?;
+            let received = self.receive(&workspace, id, number, senders).await?;
             let (mut round, state, phase) = (held.take().ok_or_else(moved_on)?, state.clone(), *phase);
             let level = move || match round.level(&state, phase, received) {
                 Ok(sending) => Ok(Ok((round, sending))),
@@ -275,7 +259,7 @@ impl Collector {
             self.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
             sending = self.run_job(move || sending.add_children(&children).map(|()| sending)).await?;
         }
-        self.run_job(|| Sent::new(workspace, sending)).await
+        self.run_job(move || Sent::new(sending.finish()?, changes_per_pull(&workspace))).await
     }
 
     /// Runs, on a thread for long jobs, a part of the round that may read or write the round's temporary file.
