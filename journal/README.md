@@ -429,3 +429,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5780 [PostgreSQL's hook reads the records, and the recovery's target](5780-the-hook-reads-the-records.md)
 - 5750 [What the new placement costs the coordinator](5750-what-the-new-placement-costs-the-coordinator.md)
 - 5751 [Growth in half the terms, and splits that do not wait for the whole grid](5751-fewer-terms-and-no-waiting-for-splits.md)
+- 5720 [Roll calls that overlap](5720-roll-calls-that-overlap.md)

@@ -9,7 +9,10 @@
 //! Any other supernode has *failed*. That says nothing of any one block: the gateway then asks about each. Whoever takes
 //! the roll call, and however old its map is, a supernode passes only on that evidence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -115,5 +118,129 @@ impl Tally {
         let unheard =
             supernode.slots.iter().flat_map(|slot| slot.holders()).filter(|it| self.working_mount(*it).is_none());
         unheard.filter_map(|holder| self.answers.get(&holder.node)).any(|answer| answer.has_late_disk)
+    }
+}
+
+/// What the roll calls of one caller have shown. They are numbered as they begin, and may overlap. A supernode that passes
+/// one has passed all earlier ones too, since the evidence was gathered after those began.
+#[derive(Default)]
+pub struct Ledger {
+    /// The latest roll call that each supernode has passed.
+    passed: BTreeMap<Prefix, u64>,
+    failures: BTreeMap<Prefix, Failure>,
+    /// The latest roll call that has been answered at all.
+    answered: u64,
+}
+
+/// The latest failure of a supernode that has not passed since.
+#[derive(Clone, Copy)]
+struct Failure {
+    call: u64,
+    /// When the first of its failures in a row was asked for.
+    since: Duration,
+    is_ruled_out: bool,
+    awaits_a_disk: bool,
+}
+
+impl Ledger {
+    /// Notes how the `supernodes` have fared that roll call number `call` has `asked` about.
+    pub fn note(&mut self, call: u64, supernodes: &[&Supernode], tally: &Tally, asked: Duration) {
+        self.answered = self.answered.max(call);
+        for supernode in supernodes {
+            let (prefix, before) = (supernode.prefix, self.failures.get(&supernode.prefix).copied());
+            let is_news = before.is_none_or(|it| it.call <= call) && !self.has_passed(call, prefix);
+            if tally.passes(supernode) {
+                let passed = self.passed.entry(prefix).or_default();
+                *passed = call.max(*passed);
+                if is_news {
+                    self.failures.remove(&prefix);
+                }
+            } else if is_news {
+                let (is_ruled_out, awaits_a_disk) = (tally.is_ruled_out(supernode), tally.awaits_a_disk(supernode));
+                let since = before.map_or(asked, |it| it.since);
+                self.failures.insert(prefix, Failure { call, since, is_ruled_out, awaits_a_disk });
+            }
+        }
+    }
+
+    /// The child of a split has passed if its parent has.
+    fn has_passed(&self, call: u64, prefix: Prefix) -> bool {
+        prefix.lineage().any(|it| self.passed.get(&it).is_some_and(|passed| *passed >= call))
+    }
+
+    /// The supernodes that have passed neither this roll call nor a later one.
+    pub fn unproven<'m>(&self, call: u64, map: &'m Map) -> Vec<&'m Supernode> {
+        map.supernodes.values().filter(|it| !self.has_passed(call, it.prefix)).collect()
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    /// The outcome of a roll call, unless it is worth going on. A failure has every backup's tree walked, so a supernode is
+    /// waited for if it may soon pass. One that has been failing for longer than `patience` is not, since it would delay
+    /// every commit.
+    pub fn outcome(&self, call: u64, began: Duration, patience: Duration, map: &Map, now: Duration) -> Option<Roll> {
+        let unproven = self.unproven(call, map);
+        let failures = || unproven.iter().map(|it| self.failures.get(&it.prefix).filter(|it| it.call >= call));
+        let may_pass = |it: &Failure| !it.is_ruled_out && (it.awaits_a_disk || now < it.since + patience);
+        let goes_on = now < began + patience && failures().any(|it| it.is_none_or(may_pass));
+        (self.answered >= call && !goes_on).then(|| Roll {
+            failed: Region::around(unproven.iter().map(|it| it.prefix)),
+            knows_of_a_loss: failures().flatten().any(|it| it.is_ruled_out),
+            is_crowded: false,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_block::ReceiptKey;
+
+    use super::*;
+    use crate::{
+        map::{GridId, Settings},
+        placement::{self, tests::alike},
+    };
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn map() -> Map {
+        let reports = Vec::from_iter(alike(0..16));
+        placement::form(GridId(1), ReceiptKey([0; 32]), Default::default(), Settings::default(), 0, &reports).unwrap()
+    }
+
+    /// All disks work, and the leaders vouch for all supernodes but the one that has not been surveyed.
+    fn ask(ledger: &mut Ledger, map: &Map, call: u64, unsurveyed: Option<usize>, asked: Duration) {
+        let (mut tally, supernodes) = (Tally::default(), Vec::from_iter(map.supernodes.values()));
+        let vouched = supernodes.iter().enumerate().filter(|(index, _)| Some(*index) != unsurveyed);
+        let whole = BTreeMap::from_iter(vouched.map(|(_, it)| ((it.prefix, it.term), Some(Vec::new()))));
+        for slot in map.slots() {
+            let disks = vec![(slot.owner.disk, slot.mount.unwrap())];
+            tally.note(slot.owner.node, Presence { disks, whole: whole.clone(), ..Presence::default() });
+        }
+        ledger.note(call, &supernodes, &tally, asked);
+    }
+
+    #[test]
+    fn r10_a_pass_counts_for_earlier_roll_calls_and_for_no_later_one() {
+        let (map, mut ledger) = (map(), Ledger::default());
+        let unproven = |ledger: &Ledger| [1, 2, 3].map(|call| ledger.unproven(call, &map).len());
+        ask(&mut ledger, &map, 2, Some(0), SECOND);
+        assert_eq!(unproven(&ledger), [1, 1, map.supernodes.len()]);
+        ask(&mut ledger, &map, 1, Some(1), SECOND);
+        assert_eq!(unproven(&ledger), [0, 1, map.supernodes.len()]);
+        assert_eq!(ledger.outcome(3, SECOND, SECOND, &map, 9 * SECOND), None);
+    }
+
+    #[test]
+    fn a_supernode_is_waited_for_only_while_its_failure_is_young() {
+        let (map, mut ledger) = (map(), Ledger::default());
+        let ends = [1, 2, 3, 4].map(|call| {
+            let now = SECOND * call;
+            ask(&mut ledger, &map, call.into(), Some(usize::from(call == 4)), now);
+            ledger.outcome(call.into(), now, 2 * SECOND, &map, now).is_some()
+        });
+        assert_eq!(ends, [false, false, true, false]);
     }
 }
