@@ -25,6 +25,9 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(8);
 /// A gateway may be on a starved machine if a call has waited this long, and a `hello` then takes [`LATE_HELLO`].
 pub(crate) const LATE_CALL: Duration = Duration::from_secs(1);
 const LATE_HELLO: Duration = Duration::from_millis(250);
+/// The same if so many replies in a row have taken this long.
+const LATE_REPLIES: u32 = 2;
+const LATE_REPLY: Duration = Duration::from_millis(150);
 /// The pauses between such checks grow by [`LATE_HELLO`] each time, up to this.
 const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
@@ -71,6 +74,8 @@ struct State {
     expired_at: Option<Instant>,
     /// The last turn that ended because its gateway was slow. Its calls are not waited for.
     fled: Option<Turn>,
+    /// How many replies in a row have been late.
+    late_replies: u32,
     /// When this turn's gateway may next be checked for slowness, and the pause before that.
     next_check: Option<(Instant, Duration)>,
     has_learnt: bool,
@@ -85,7 +90,7 @@ impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
         (self.connection, self.expired_at, self.search, self.untried) = (None, None, None, true);
-        (self.advertised, self.next_check) = (None, None);
+        (self.advertised, self.next_check, self.late_replies) = (None, None, 0);
         self.faults.iter_mut().for_each(|(_, when)| *when = None);
     }
 }
@@ -262,25 +267,50 @@ impl Gateways {
         }
     }
 
-    /// Runs beside a late call, and returns once its gateway has been left for being slow. A starved gateway keeps answering, and
-    /// may be seconds late even with the news of that, so another is asked.
-    pub async fn until_found_slow(&self, turn: Turn, gateway: &dyn Gateway) {
+    /// Runs beside a late call, and returns once its gateway has been left for being slow.
+    pub async fn until_found_slow(self: &Arc<Self>, turn: Turn) {
         while self.state.lock().fled != Some(turn) {
-            if !self.begin_check(turn) {
-                sleep(LATE_HELLO).await;
-                continue;
-            }
-            let mut info = timeout(LATE_HELLO, gateway.hello()).await;
-            // One that has just had a turn on its core is quick, and its news is old.
-            if info.is_ok() {
-                sleep(HEAD_START).await;
-                info = timeout(LATE_HELLO, gateway.hello()).await;
-            }
-            if let (Err(_), Some(other)) = (&info, self.any_other()) {
-                info = timeout(LATE_CALL, other.hello()).await;
-            }
-            info.into_iter().flatten().for_each(|info| self.avoid(&info.slow_gateways));
+            self.check_if_due(turn);
+            sleep(LATE_HELLO / 2).await;
         }
+    }
+
+    /// A busy grid is late with writes and quick with queries. A starved gateway is late with all, though perhaps with none
+    /// by much.
+    pub fn note_reply(self: &Arc<Self>, turn: Turn, took: Duration) {
+        let mut state = self.state.lock();
+        state.late_replies = if took >= LATE_REPLY { state.late_replies.saturating_add(1) } else { 0 };
+        let are_all_late = state.late_replies >= LATE_REPLIES;
+        drop(state);
+        if are_all_late {
+            self.check_if_due(turn);
+        }
+    }
+
+    /// The check outlasts the call that has prompted it.
+    fn check_if_due(self: &Arc<Self>, turn: Turn) {
+        if self.begin_check(turn) {
+            let gateways = self.clone();
+            self.host.spawn(async move { _ = gateways.check().await });
+        }
+    }
+
+    /// Leaves the gateway if the grid calls it slow. A starved gateway keeps answering, and may be seconds late even with the
+    /// news of that, so another is asked.
+    async fn check(&self) -> Option<()> {
+        let gateway = self.current().1.ok()?;
+        let mut info = timeout(LATE_HELLO, gateway.hello()).await;
+        // One that has just had a turn on its core is quick, and its news is old.
+        if let Ok(Ok(first)) = &info {
+            self.avoid(&first.slow_gateways);
+            sleep(HEAD_START).await;
+            info = timeout(LATE_HELLO, gateway.hello()).await;
+        }
+        if info.is_err() {
+            info = timeout(LATE_CALL, self.any_other()?.hello()).await;
+        }
+        self.avoid(&info.ok()?.ok()?.slow_gateways);
+        Some(())
     }
 
     fn begin_check(&self, turn: Turn) -> bool {

@@ -338,6 +338,25 @@ async fn a_backup_leaves_a_starved_gateway_that_it_knows_by_another_name() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_leaves_a_starved_gateway_that_answers_each_call_within_a_second() {
+    for number in 0..8 {
+        let (grid, data) = (Grid::default(), noise("starved", 200_000));
+        let mut starved = None;
+        grid.fail(move |state, gateway, _| {
+            if state.written.is_empty() || *starved.get_or_insert_with(|| gateway.to_owned()) != gateway {
+                return Fault::None;
+            }
+            state.slow_gateways = vec![format!("{gateway}.example")];
+            Fault::DelayRequest(Duration::from_millis(400))
+        });
+        assert_stored_once(&grid, put(&grid.client_number(number), &data).await, &data).await;
+        let state = grid.state();
+        let (last, _) = state.writes.last().unwrap();
+        assert_ne!(state.slow_gateways, [format!("{last}.example")], "client {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_waits_for_one_dead_gateway_at_most() {
     for survivor in ["a", "b", "c"] {
         let grid = Grid::default();
