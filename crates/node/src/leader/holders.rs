@@ -37,8 +37,12 @@ impl Leader {
         let mut answers: FuturesUnordered<_> = holders.into_iter().map(ask).collect();
         let mut attested = Attested::default();
         while let Some((holder, answer)) = answers.next().await {
-            let Ok(answer) = answer else { continue };
-            attested.add(holder, answer.mount);
+            match answer {
+                Ok(answer) => attested.add(holder, answer.mount),
+                // The others will say so too, except the one that the term has ended for.
+                Err(Fault::Fenced) => return false,
+                Err(_) => continue,
+            }
             if attested.count(&owners) >= QUORUM && spreads.iter().all(|spread| attested.can_read(spread)) {
                 return true;
             }

@@ -214,6 +214,10 @@ impl Peers {
             let mut answers: FuturesUnordered<_> = self.shards.map(ask).into_iter().collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
+                // The peer that a term has ended for is likely to be silent.
+                if confirmations + answers.len() < QUORUM {
+                    return None;
+                }
                 match answers.next().await? {
                     Ok(()) => confirmations += 1,
                     // A read-only term appends nothing, so only here can it learn that a coordinator began to fence it

@@ -25,6 +25,8 @@ const RETRY: Duration = Duration::from_millis(400);
 const COMMITS_IN_A_GRACE: u32 = 8;
 /// No write gives way for longer. Most begin to wait at the fence, so with less they would all cut the grace short.
 const LONGEST_WAIT: Duration = LONGEST_FAILOVER.saturating_add(LONGEST_GRACE);
+/// Nor for longer than so many commits. Where those are short, large writes delay nobody, and their own backups would stall.
+const COMMITS_IN_A_WAIT: u32 = 16;
 
 #[derive(Default)]
 pub struct Failovers(watch::Sender<State>);
@@ -55,9 +57,9 @@ impl Failovers {
         });
     }
 
-    /// Returns once a large write may go on.
-    pub async fn give_way(&self) {
-        let (mut state, latest) = (self.0.subscribe(), Instant::now() + LONGEST_WAIT);
+    /// Returns once a large write may go on. `commit` is what the disk typically takes for one.
+    pub async fn give_way(&self, commit: Duration) {
+        let (mut state, latest) = (self.0.subscribe(), Instant::now() + LONGEST_WAIT.min(COMMITS_IN_A_WAIT * commit));
         loop {
             let ends = state.borrow_and_update().ends().map(|ends| ends.min(latest));
             let Some(ends) = ends.filter(|ends| *ends > Instant::now()) else { return };
@@ -84,7 +86,7 @@ mod tests {
         let (failovers, began) = (Failovers::default(), Instant::now());
         failovers.note_fence(Prefix::default());
         let waited = async {
-            failovers.give_way().await;
+            failovers.give_way(Duration::from_millis(400)).await;
             began.elapsed().as_millis()
         };
         join(waited, meanwhile(&failovers)).await.0
@@ -117,6 +119,14 @@ mod tests {
             failovers.note_batch(Prefix::default(), || Duration::ZERO);
         };
         assert_eq!(wait_ms(batch).await, 1900 + RETRY.as_millis());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_disk_whose_commits_are_short_holds_large_writes_back_only_briefly() {
+        let (failovers, began) = (Failovers::default(), Instant::now());
+        failovers.note_fence(Prefix::default());
+        failovers.give_way(Duration::from_millis(20)).await;
+        assert_eq!(began.elapsed().as_millis(), 320);
     }
 
     #[tokio::test(start_paused = true)]

@@ -141,13 +141,17 @@ impl DiskMeter {
         (self.service, self.commits) = Default::default();
     }
 
+    pub fn typical_commit(&self) -> Duration {
+        self.commits.typical()
+    }
+
     pub fn timing(&mut self, work: u64, now: Duration) -> Timing {
         self.look(work, now);
         let stalled_for = self.stalled_for;
         Timing {
             typical: self.service.typical(),
             mean: self.service.mean(),
-            commit: self.commits.typical(),
+            commit: self.typical_commit(),
             delay: self.delays.max(),
             stalled_for,
             ..Timing::default()

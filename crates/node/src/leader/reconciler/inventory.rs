@@ -65,8 +65,14 @@ impl Reconciler {
         // be late with this too. Such a holder is waited for only if the others have too little.
         let mut must_wait = !unheard.is_empty();
         if must_wait && heard == SLOTS && self.last_survey().is_none_or(|survey| survey.undecided) {
-            let limit = self.coordinators.latency().pad(BRIEFLY);
-            let ask = |shard: Shard| async move { self.rpc.ask(shard.holder.node, &TakeInventory(shard), limit).await };
+            let (limit, late) = (self.coordinators.latency().pad(BRIEFLY), &self.coordinators.bulletin().late);
+            let ask = |shard: Shard| async move {
+                if late.contains(&shard.holder.node) {
+                    gridvault_protocol::mark("a first survey that leaves a late holder out");
+                    return Err(Fault::Unreachable("it is late with its heartbeats".into()));
+                }
+                self.rpc.ask(shard.holder.node, &TakeInventory(shard), limit).await
+            };
             has_ended |= self.ask_each(&mut unheard, holdings, supernode, ask).await;
             findings = compare(state, supernode, holdings);
             must_wait = !unheard.is_empty()
