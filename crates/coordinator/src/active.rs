@@ -94,6 +94,7 @@ impl Active {
         shared.spawn(acknowledged::keep_storing(shared.clone(), acknowledged));
         shared.spawn(usage::keep_books(shared.clone()));
         shared.spawn(crate::own_link::keep_testing(shared.clone()));
+        shared.spawn(crate::own_link::keep_testing_nodes(shared.clone()));
         shared.spawn(names::keep_names(shared.clone()));
         shared.spawn(audit_log::keep_storing(shared.clone()));
         shared.spawn(lost_jobs::keep_handing_over(shared.clone()));

@@ -10,7 +10,10 @@ use gridvault_api::RegistryFault;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     clock::ClockReading,
-    detector::{Detector, Slowness, timeouts::SEEK_AFTER},
+    detector::{
+        Detector, Slowness,
+        timeouts::{SEEK_AFTER, SLOW_HEARTBEAT},
+    },
     map::{Holder, Map, Membership, NodeId, Slot, Supernode},
     placement::{Acknowledged, Ending, HealthView},
     report::NodeReport,
@@ -107,6 +110,10 @@ impl Watch {
         if self.detector.note_answer(node, sent, &report, self.now()) {
             self.orphan_postponement(node);
         }
+        if self.now() > sent + SLOW_HEARTBEAT {
+            let heartbeats = self.detector.heartbeats(node);
+            tracing::debug!(target: "late", node = report.info.name, ?heartbeats, "a late heartbeat");
+        }
         // `NotRebuilt` can clear by itself, so any other objection takes precedence.
         let graver = self.objection.filter(|objection| *objection != RegistryFault::NotRebuilt);
         self.objection = graver.or(report.objection(map)).or(self.objection);
@@ -155,7 +162,8 @@ impl Watch {
         for holder in health_view.slow.difference(&before).filter(|it| !health_view.sidelined.contains_key(it)) {
             let Some(report) = self.reports.get(&holder.node) else { continue };
             let timing = health_view.disk(*holder).map(|disk| disk.timing);
-            tracing::warn!(node = report.info.name, ?timing, "a disk or its node is slow");
+            let heartbeats = self.detector.heartbeats(holder.node);
+            tracing::warn!(node = report.info.name, ?timing, ?heartbeats, "a disk or its node is slow");
         }
     }
 

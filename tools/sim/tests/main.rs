@@ -35,6 +35,7 @@ mod settings;
 mod shortages;
 mod sidelines;
 mod silence;
+mod stalls;
 mod status;
 mod stragglers;
 mod sweeps;

@@ -142,8 +142,8 @@ impl Terms {
             let failover = self.failovers.entry(supernode.prefix).or_insert_with(|| Failover::new(supernode.term, 0));
             failover.due(&grid, supernode, planned_changes.remove(&supernode.prefix))
         });
-        // A slow disk still works, so its terms end only about as many at a time as there are nodes.
-        let mut turns = changing..map.nodes.len();
+        // A slow disk still works, so its terms end only about as many at a time as there are disks.
+        let mut turns = changing..health_view.working_disks().count().max(map.nodes.len());
         due.filter(|due| !due.can_wait || turns.next().is_some()).collect()
     }
 

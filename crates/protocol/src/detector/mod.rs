@@ -82,6 +82,8 @@ pub struct Detector {
     broken_links: BTreeSet<(NodeId, NodeId)>,
     /// The nodes that have long missed all those whom they ping, although most others hear both.
     cannot_call: BTreeSet<NodeId>,
+    /// The nodes that get small messages, and no large ones.
+    narrow: BTreeSet<NodeId>,
     disks: BTreeMap<Holder, Disk>,
     /// The disks of nodes that may be about to be found starved, and so make poor stand-ins.
     late: BTreeSet<Holder>,
@@ -174,6 +176,11 @@ impl Detector {
     /// Notes whether a heartbeat that failed has been answered by some other process than the node's.
     pub fn note_supplanted(&mut self, node: NodeId, is_supplanted: bool) {
         self.nodes.entry(node).or_default().is_supplanted = is_supplanted;
+    }
+
+    /// Notes the nodes whose links lose full-size packets, in place of those that were named before.
+    pub fn note_narrow_links(&mut self, nodes: BTreeSet<NodeId>) {
+        self.narrow = nodes;
     }
 
     /// Has these nodes pinged while they are down, in place of those that were named before.

@@ -70,6 +70,11 @@ impl Grid {
         self.each(nodes, |actor| actor.round_trip = ms(millis))
     }
 
+    /// Each node is late once, as on hosts that steal time.
+    fn pause_all(&mut self) -> &mut Self {
+        self.late(0..16, 150).run(200).late(0..16, 0).run(600)
+    }
+
     fn freeze(&mut self, nodes: Range<u32>) -> &mut Self {
         self.each(nodes.clone(), |actor| actor.round_trip = NEVER).cut(nodes, 0..u32::MAX)
     }
@@ -203,6 +208,10 @@ const CASES: &[(&str, &str, Trouble)] = &[
     ("S...............", "a node is always late", |grid| grid.late(0..1, 200).run(5000)),
     ("S...............", "starved", |grid| grid.late(0..1, 600).run(1800)),
     ("................", "late once", |grid| grid.late(0..1, 900).run(200).late(0..1, 0).run(3000)),
+    ("S...............", "starved, where all pause", |grid| grid.pause_all().late(0..1, 400).run(2000)),
+    ("................", "pausing for longer than all", |grid| {
+        (0..5).fold(grid, |grid, _| grid.pause_all().late(0..1, 700).run(200).late(0..1, 0).run(600))
+    }),
     ("................", "computing", |grid| grid.late(0..1, 200).each(0..1, |it| it.is_computing = true).run(5000)),
     ("S...............", "a peer is stuck", |grid| grid.each(0..1, |it| it.keeps_waiting = ms(7000)).run(200)),
     ("................", "behind its disk's queue", |grid| {

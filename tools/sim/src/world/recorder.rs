@@ -33,7 +33,7 @@ impl Subscriber for Recorder {
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && ([MARK, CODING].contains(&metadata.target()) || *metadata.level() <= self.log)
+        !metadata.is_span() && ([MARK, CODING].contains(&metadata.target()) || *metadata.level() <= self.log)
     }
 
     fn event(&self, event: &Event<'_>) {
