@@ -1,4 +1,4 @@
-//! When a disk may read for a [roll call](crate::roll_call) (R10).
+//! When a hard disk may read for a [roll call](crate::roll_call) (R10).
 //!
 //! A disk earns two reads a second, and each serves all the questions that are waiting. That suits a crowd. But a client
 //! that makes one small backup after another shares a read with nobody, and would get two commits a second. So the reads

@@ -76,17 +76,19 @@ impl DeviceCheck {
         self.read_or_fail(asked).await
     }
 
-    /// Like [`Self::at_once`], for a roll call. Any sync or check that the disk makes anyway answers it. Only if there is
-    /// none does the disk read, as its [ration](ReadRation) allows.
+    /// Like [`Self::at_once`], for a roll call. Any sync or check that a hard disk makes anyway answers it. Only if there
+    /// is none does it read, as its [ration](ReadRation) allows. Any other disk reads at once, since that costs it no seek.
     pub async fn in_turn(&self, is_for_one_backup: bool) -> bool {
         let Ok(_place) = self.places.try_acquire() else { return false };
         let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
+        if !self.store.is_hard_disk() {
+            return self.read(asked).await;
+        }
         let may_sync = self.has_read_lately();
         // Saved reads are for a backup that has the disk to itself.
         let is_busy = may_sync && self.store.is_busy();
         let is_for_one_backup = is_for_one_backup && !is_busy;
-        let hopes = is_busy || (may_sync && self.store.is_hard_disk());
-        let hope = if hopes { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
+        let hope = if may_sync { SYNC_WAIT.saturating_sub(self.store.idle_for()) } else { Duration::ZERO };
         let hope = if is_busy { hope * SYNC_WAITS_OF_A_BUSY_DISK } else { hope };
         tokio::select! {
             biased;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
 use gridvault_block::{Child, Compressed, Receipt, Subtree};
-use gridvault_protocol::prefix::Prefix;
-use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_protocol::{prefix::Prefix, read_ration::READ_EVERY};
+use gridvault_sim::{DiskFault, Hardware, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{control::Probe, peer::Attest, roll_call::RollCall};
 
 use crate::{grid, is_offered, key, leaf, parent_of, receipt, write};
@@ -268,11 +268,33 @@ fn r10_while_a_block_stays_lost_only_the_roots_that_need_it_are_refused() {
     assert!(write_root(3).is_ok());
 }
 
+fn grid_of_hard_disks() -> SimGrid {
+    SimGrid::new(7, Shape { hardware: Some(Hardware::EXACT_HARD_DISK), ..Shape::default() })
+}
+
 #[test]
-fn r10_roll_calls_cost_a_disk_at_most_two_reads_a_second() {
+fn r10_a_crowd_on_quick_disks_waits_for_no_turn_to_read() {
+    let hardware = Hardware { disk_iops: 5000, ..Hardware::EXACT_HARD_DISK };
+    for bytes in [MEDIUM, LARGE] {
+        let grid = SimGrid::new(7, Shape { hardware: Some(hardware), ..Shape::default() });
+        let top = grid.back_up("monday", &grid.data(bytes)).address;
+        grid.settle();
+        let checks = grid.call_everywhere(async |gateway| {
+            let began = tokio::time::Instant::now();
+            for _ in 0..10 {
+                gateway.check(vec![top], &|| true).await?;
+            }
+            Ok(began.elapsed())
+        });
+        assert!(checks.iter().all(|took| took.as_ref().is_ok_and(|took| *took < 3 * READ_EVERY)), "{checks:?}");
+    }
+}
+
+#[test]
+fn r10_roll_calls_cost_a_hard_disk_at_most_two_reads_a_second() {
     const SECONDS: u64 = 10;
     for has_a_coordinator in [true, false] {
-        let grid = grid();
+        let grid = grid_of_hard_disks();
         let (top, nodes) = (grid.back_up("monday", &grid.data(LARGE)).address, grid.peers());
         grid.settle();
         if !has_a_coordinator {
@@ -317,17 +339,17 @@ fn reads_for_own_roll_calls(grid: &SimGrid, at_once: usize, seconds: u64) -> u64
 }
 
 #[test]
-fn r10_a_crowd_of_backups_with_their_own_roll_calls_costs_a_disk_two_reads_a_second() {
+fn r10_a_crowd_of_backups_with_their_own_roll_calls_costs_a_hard_disk_two_reads_a_second() {
     const SECONDS: u64 = 10;
     for at_once in [1, 3, 5] {
-        let reads = reads_for_own_roll_calls(&grid(), at_once, SECONDS);
+        let reads = reads_for_own_roll_calls(&grid_of_hard_disks(), at_once, SECONDS);
         assert!(reads <= 2 * (SECONDS + 2), "{reads} reads, with {at_once} at each gateway");
     }
 }
 
 #[test]
 fn r10_a_backup_that_waits_for_its_turn_relies_on_no_earlier_read() {
-    let grid = grid();
+    let grid = grid_of_hard_disks();
     grid.expect_losses(true);
     let (peers, top) = (grid.peers(), grid.back_up("sunday", &grid.data(MEDIUM)).address);
     reads_for_own_roll_calls(&grid, 1, 1);
