@@ -1,8 +1,12 @@
-//! How many clients are writing through this node, and so how long its hard disks rest between syncs (journal 5690).
+//! The *beat* to which hard disks sync while many clients write (journal 5690).
 //!
 //! A sync costs a hard disk a seek, however many batches share it. Waiting for more pays only if they come from other
-//! clients. One that is alone sends its next batch when the last is acknowledged, so a rest would only slow it. A disk
+//! clients. One that is alone sends its next batch when the last is acknowledged, so a wait would only slow it. A disk
 //! cannot tell the two cases apart, but leaders and gateways see the tokens.
+//!
+//! A batch waits for the last of twelve disks, and holds up its supernode's next batch meanwhile. So all keep the same
+//! time: leaders send on the beat, and disks sync a quarter of a beat later. The beat is taken from the wall clock, which
+//! decides only when to act. A wrong clock costs a batch one more beat at most.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,11 +16,9 @@ use tokio::time::Instant;
 
 /// A token counts for this long after its last write.
 const MEMORY: Duration = Duration::from_secs(10);
-/// So many tokens are no crowd.
-const FEW: usize = 8;
-/// Each further token adds this to the rest.
-const REST_PER_TOKEN: Duration = Duration::from_millis(15);
-/// More tokens add nothing. A roll call waits for each disk's next sync, and a commit for that and a few batches.
+/// The milliseconds between beats, from so many tokens on. Each divides the next, so nodes that see different crowds still
+/// meet. A commit takes about five beats.
+const BEATS: [(usize, u64); 3] = [(9, 32), (12, 64), (MANY, 128)];
 const MANY: usize = 16;
 
 /// The tokens that have written last, and when, the oldest first.
@@ -33,10 +35,21 @@ impl Crowd {
         writers.push_back((token, Instant::now()));
     }
 
-    /// How long after its last sync a hard disk should begin the next.
-    pub fn rest(&self) -> Duration {
+    /// How long a leader holds back its next batch. One that has only just missed the beat can still make the sync.
+    pub fn until_sending(&self, wall_clock_ms: u64) -> Duration {
+        let late_ms = |beat_ms| Some(wall_clock_ms % beat_ms).filter(|late_ms| *late_ms > beat_ms / 8);
+        Duration::from_millis(self.beat_ms().and_then(|beat_ms| Some(beat_ms - late_ms(beat_ms)?)).unwrap_or(0))
+    }
+
+    /// How long a hard disk that gets a batch waits for others.
+    pub fn until_syncing(&self, wall_clock_ms: u64) -> Duration {
+        let wait_ms = |beat_ms| (beat_ms + beat_ms / 4 - wall_clock_ms % beat_ms) % beat_ms;
+        Duration::from_millis(self.beat_ms().map_or(0, wait_ms))
+    }
+
+    fn beat_ms(&self) -> Option<u64> {
         let writers = self.0.lock().iter().filter(|(_, wrote_at)| wrote_at.elapsed() < MEMORY).count();
-        REST_PER_TOKEN * writers.saturating_sub(FEW) as u32
+        BEATS.into_iter().rfind(|(tokens, _)| writers >= *tokens).map(|(_, beat_ms)| beat_ms)
     }
 }
 
@@ -44,15 +57,28 @@ impl Crowd {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn only_many_tokens_make_a_disk_rest_and_only_while_they_write() {
+    fn crowd_of(tokens: u32) -> Crowd {
         let crowd = Crowd::default();
-        (0..1000).for_each(|write| crowd.note(Serial(write % FEW as u32)));
-        assert_eq!(crowd.rest(), Duration::ZERO);
-        (0..1000).for_each(|token| crowd.note(Serial(token)));
-        assert_eq!(crowd.rest(), Duration::from_millis(120));
+        (0..1000).for_each(|write| crowd.note(Serial(write % tokens)));
+        crowd
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_many_tokens_set_a_beat_and_only_while_they_write() {
+        let crowds = [8, 9, 15, 1000].map(crowd_of);
+        assert_eq!(crowds.each_ref().map(Crowd::beat_ms), [None, Some(32), Some(64), Some(128)]);
         tokio::time::sleep(MEMORY).await;
-        crowd.note(Serial(1));
-        assert_eq!(crowd.rest(), Duration::ZERO);
+        assert_eq!(crowds.each_ref().map(Crowd::beat_ms), [None; 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_waits_little_at_its_disks_and_under_two_beats_whatever_the_clocks_say() {
+        let crowd = crowd_of(1000);
+        for now_ms in (0..300).chain(u64::MAX - 600..u64::MAX - 300) {
+            let held = crowd.until_sending(now_ms);
+            let at_the_disk = crowd.until_syncing(now_ms + held.as_millis() as u64);
+            assert!((16..=32).contains(&at_the_disk.as_millis()), "{now_ms}: {at_the_disk:?}");
+            assert!(held.max(crowd.until_syncing(now_ms)).as_millis() < 128);
+        }
     }
 }

@@ -114,6 +114,11 @@ impl Receiver {
         })
     }
 
+    /// The weight of all waiting proposals.
+    pub fn weight(&self) -> usize {
+        self.queue.classes.lock().iter().flatten().map(|class| class.bytes as usize).sum()
+    }
+
     pub async fn next(&mut self) -> Proposal {
         loop {
             match self.try_next(0) {

@@ -229,6 +229,8 @@ impl Terms {
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }
         }
+        // All of the supernode's writers wait for a term's first batch.
+        let rest = if link.position == Position::first_of(shard.term) { Duration::ZERO } else { rest };
         self.store.commit_batch(edits, direct_write, pace, rest).await?;
         self.failovers.note_batch(shard.prefix, || self.store.timing().delay);
         let mut status = replica.status.lock();
