@@ -6,9 +6,11 @@
 mod libnbd;
 
 use std::{
+    convert::Infallible,
     io,
     ops::Range,
     sync::{
+        Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::{Receiver, Sender, channel},
     },
@@ -29,6 +31,8 @@ const STATE_ZERO: u32 = 2;
 const STATE_DIRTY: u32 = 1;
 /// The protocol's limit on a read, for a server that states none.
 const DEFAULT_MAX_READ_BYTES: u64 = 32 << 20;
+/// A goodbye waits for nothing, so a thread that takes longer is still waiting for a silent server's reply.
+const LONGEST_GOODBYE: Duration = Duration::from_secs(2);
 
 type ReplyTo = oneshot::Sender<io::Result<Reply>>;
 
@@ -38,6 +42,18 @@ pub struct Export {
     commands: Sender<(Command, ReplyTo)>,
     about: About,
     read_bytes: AtomicU64,
+    /// It comes after `commands`, and so is dropped after them.
+    _thread: Leaving,
+}
+
+/// Waits, when it is dropped, for the connection's thread to close the connection. libnbd aborts the program if it is in use
+/// while that exits.
+struct Leaving(Mutex<Receiver<Infallible>>);
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        _ = self.0.get_mut().map(|thread| thread.recv_timeout(LONGEST_GOODBYE));
+    }
 }
 
 /// What the handshake has settled.
@@ -55,14 +71,19 @@ impl Export {
     pub async fn connect(uri: &str, bitmap: Option<&str>, timeout: Duration) -> io::Result<Self> {
         let (uri, bitmap) = (uri.to_owned(), bitmap.map(str::to_owned));
         let ((commands, received), (connected, about)) = (channel(), oneshot::channel());
-        thread::Builder::new().name("nbd".into()).spawn(move || match handshake(&uri, bitmap, timeout) {
-            Ok((connection, about)) => {
-                drop(connected.send(Ok(about)));
-                serve(connection, &received);
+        let (running, has_left) = channel();
+        thread::Builder::new().name("nbd".into()).spawn(move || {
+            let _running = running;
+            match handshake(&uri, bitmap, timeout) {
+                Ok((connection, about)) => {
+                    drop(connected.send(Ok(about)));
+                    serve(connection, &received);
+                }
+                Err(error) => drop(connected.send(Err(error))),
             }
-            Err(error) => drop(connected.send(Err(error))),
         })?;
-        Ok(Self { commands, about: about.await.map_err(io::Error::other)??, read_bytes: AtomicU64::new(0) })
+        let about = about.await.map_err(io::Error::other)??;
+        Ok(Self { commands, about, read_bytes: AtomicU64::new(0), _thread: Leaving(has_left.into()) })
     }
 
     /// How much data has been asked of the server.
