@@ -72,7 +72,7 @@ class Run:
 
     def roles(self) -> dict[str, list[Machine]]:
         names = {"stores": self.layout.stores, "clients": self.layout.sources, "coordinator": [self.layout.coordinator]}
-        return {role: [self.machines[it] for it in members] for role, members in names.items()}
+        return {role: [self.machines[it] for it in dict.fromkeys(members)] for role, members in names.items()}
 
     def samples(self, start: float, end: float) -> list[Sample]:
         """Of all disks, each second. A machine that has missed a second counts with its last reading."""
