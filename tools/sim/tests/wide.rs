@@ -48,6 +48,23 @@ fn r19_rounds_and_audits_count_and_collect_any_tree_in_bounded_memory() {
 }
 
 #[test]
+fn r19_children_for_which_a_leader_has_no_memory_are_read_from_its_log() {
+    let grid = grid_with(|shape| {
+        (shape.settings.slots_per_node, shape.settings.checkpoint_after_bytes) = (0, 1 << 30);
+        shape.limits = Limits::default();
+    });
+    for rooted in [false, false, true] {
+        grid.write_tree(WideTree { leaves: 1_000, parents: 70, fan_out: 1_000, rooted, ..SAME_CHILDREN }).unwrap();
+    }
+    grid.collect();
+    grid.assert_reached("children that are read from the log");
+    assert_eq!(grid.settle().blocks, 1_071);
+    grid.delete("wide");
+    grid.collect();
+    assert_eq!(grid.settle().blocks, 0);
+}
+
+#[test]
 fn r18_a_pull_goes_on_where_it_was_when_its_sender_has_a_new_leader() {
     let grid = grid_with(|shape| shape.settings.slots_per_node = 2);
     grid.write_tree(SAME_CHILDREN).unwrap();

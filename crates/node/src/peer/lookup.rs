@@ -89,6 +89,7 @@ impl Replica {
         };
         let mut batches = BTreeSet::new();
         if !is_covered && found.contains(&None) {
+            gridvault_protocol::mark("children that are read from the log");
             cache.catch_up(volume, self.chain, &log)?;
             batches = cache.mentions.of_children(&lacking(&found));
         }
