@@ -102,8 +102,11 @@ impl Trimmer {
         while is_sound && self.is_pieces_behind(replica, &draft) {
             is_sound = self.copy_piece(replica, &mut draft).await?;
         }
-        let file = draft.file;
-        self.store.run(move |volume| volume.sync(file)).await?;
+        // Batches wait for the sync that installs the draft. One before it is worth its seeks only if there is much to write.
+        if draft.log.bytes() > self.store.limits.piece_bytes as u64 {
+            let file = draft.file;
+            self.store.run(move |volume| volume.sync(file)).await?;
+        }
         let write_lock = replica.write_lock.lock().await;
         replica.check_joined(shard.term)?;
         let old = replica.log();
