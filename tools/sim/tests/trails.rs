@@ -98,6 +98,15 @@ fn without_two_homes_there_is_no_answer_and_no_first_sealed_version() {
 }
 
 #[test]
+fn a_later_plain_backup_does_not_ask_the_homes_that_all_keys_of_its_shape_share() {
+    let (grid, by, key) = (SimGrid::new(7, Shape::default()), token(100), "night/client-7/data");
+    assert_eq!(sealer_before(&grid, &by, key), Ok(None));
+    put(&grid, &by, false, key);
+    cut_off(&grid, &Trail::of_shape(&key.parse().unwrap()).unwrap().homes(Domain::SHARED).0);
+    assert_eq!(sealer_before(&grid, &by, key), Ok(None));
+}
+
+#[test]
 fn a_step_that_is_owed_outlasts_a_blackout() {
     let (grid, by) = (SimGrid::new(7, Shape::default()), token(100));
     // Only the gateway's own requests are held, and they die with it.

@@ -49,8 +49,7 @@ impl Trails<'_> {
     /// See [`gridvault_api::AdminCommand::BeginPlain`].
     pub async fn begin_plain(&self, key: &Key, is_meant: bool) -> Result<Option<Sealer>> {
         if !is_meant {
-            let (own, of_shape) =
-                try_join(self.marks(Homes::of_token(self.by.serial)), self.last_of(Trail::of_shape(key))).await?;
+            let (own, of_shape) = try_join(self.marks(Homes::of_token(self.by.serial)), self.sealed_like(key)).await?;
             if own.at_home {
                 return Ok(Some(Sealer::ThisToken));
             }
@@ -75,6 +74,16 @@ impl Trails<'_> {
         Ok(None)
     }
 
+    /// The last sealed key of this one's shape, unless the caller's own plain version of the key makes that irrelevant. The key is
+    /// asked first, since the keys of thousands of clients may have one shape, and so one trail.
+    async fn sealed_like(&self, key: &Key) -> Result<Option<Key>> {
+        let Some(trail) = Trail::of_shape(key) else { return Ok(None) };
+        match timeout(HEDGE_AFTER, self.has_stored_plain_text_under(key.as_str(), key)).await {
+            Ok(Ok(true)) => Ok(None),
+            _ => self.last_of(Some(trail)).await,
+        }
+    }
+
     async fn last_of(&self, trail: Option<Trail>) -> Result<Option<Key>> {
         let Some(trail) = trail else { return Ok(None) };
         Ok(self.read(&trail).await?.newest().map(|step| step.key.clone()))
@@ -89,18 +98,23 @@ impl Trails<'_> {
     /// Whether a key of this one's shape has a plain version of the caller's, which is then another source than the sealed
     /// one. A copy does not tell whose it is, and counts too.
     async fn has_stored_plain_text_like(&self, key: &Key) -> Result<bool> {
-        let (by, shape) = (Arc::new(Grant::clone(self.by).within(self.by.domain)?), key.shape());
-        let is_such = |root: &Root| {
-            root.facts.seal.is_none() && (root.token == by.serial || root.is_copy()) && root.key.shape() == shape
-        };
         for prefix in key.beginnings_of_its_shape() {
-            let for_one_key = prefix == key.as_str();
-            let request = ListRequest { prefix: prefix.into(), for_one_key, partial: true, ..ListRequest::default() };
-            if list_page(self.router, &by, &request).await?.roots.iter().any(is_such) {
+            if self.has_stored_plain_text_under(prefix, key).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// The same for the first page of keys with this `prefix`.
+    async fn has_stored_plain_text_under(&self, prefix: &str, key: &Key) -> Result<bool> {
+        let (by, shape) = (Arc::new(Grant::clone(self.by).within(self.by.domain)?), key.shape());
+        let is_such = |root: &Root| {
+            root.facts.seal.is_none() && (root.token == by.serial || root.is_copy()) && root.key.shape() == shape
+        };
+        let for_one_key = prefix == key.as_str();
+        let request = ListRequest { prefix: prefix.into(), for_one_key, partial: true, ..ListRequest::default() };
+        Ok(list_page(self.router, &by, &request).await?.roots.iter().any(is_such))
     }
 
     async fn marks(&self, homes: Homes) -> Result<Marks> {
