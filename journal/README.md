@@ -155,6 +155,8 @@ code as it is, and [the known issues](../docs/known-issues.md) say which bugs ar
 - 1242 [Fewer and larger batches, and one buffer for a write](1242-fewer-and-larger-batches.md)
 - 3891 [A wave is one batch](3891-a-wave-is-one-batch.md)
 - 3892 [A parent in its child's batch](3892-a-parent-in-its-childs-batch.md)
+- 5630 [Shared data never chooses the home of a client's own](5630-no-home-by-shared-data.md)
+- 5631 [A small later backup takes two batches and no read](5631-two-batches-and-no-read.md)
 - 1500 [Compaction makes stripes, and writes do not](1500-compaction-makes-stripes.md)
 - 1540 [Deltas against the peers](1540-deltas-against-the-peers.md)
 - 1541 [Deltas at a lower CPU cost](1541-deltas-at-a-lower-cpu-cost.md)

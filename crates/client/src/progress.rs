@@ -1,12 +1,13 @@
 //! Progress counters of a backup or a verification.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
 pub struct Progress {
     /// What was new in the interrupted runs that this one goes on from.
     new_before: Counter,
+    is_resumed: AtomicBool,
     pub(crate) read: Counter,
     pub(crate) hashed: Counter,
     pub(crate) sealed: Counter,
@@ -19,6 +20,11 @@ impl Progress {
     /// Notes that the backup goes on from this unfinished root.
     pub(crate) fn resume(&self, root: &gridvault_api::Root) {
         self.new_before.add(root.bytes / 100 * u64::from(root.facts.new_percent.unwrap_or(0)));
+        self.is_resumed.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_resumed(&self) -> bool {
+        self.is_resumed.load(Relaxed)
     }
 
     /// How much of so many bytes this backup and its interrupted runs have brought to the grid. It is over 100 for an

@@ -7,7 +7,7 @@ use gridvault_api::{NewBlock, Pace};
 use gridvault_block::{Address, Compressed, MAX_CHILDREN, Receipt, Salt};
 
 use crate::{
-    Chunking, Error, Result,
+    Chunking, Error, Progress, Result,
     progress::Counter,
     session::Session,
     upload::{Detour, ReceiptTable, write_some},
@@ -16,6 +16,15 @@ use crate::{
 /// A root is written only once this part of a leaf, which is 4 KiB, has been sent for each orphan. Naming one takes about
 /// 75 bytes, so these roots add 2% at most.
 const ORPHANS_PER_LEAF: usize = 16;
+
+/// A backup's first root is due once this many segments' worth has been sent, which is 64 MiB.
+const FIRST_AFTER_SEGMENTS: u64 = 16;
+
+/// Whether a backup has sent enough for an unfinished root. One that goes on from such a root needs only a segment's worth.
+pub(crate) fn is_worth_keeping(progress: &Progress, chunking: Chunking) -> bool {
+    let segments = if progress.is_resumed() { 1 } else { FIRST_AFTER_SEGMENTS };
+    progress.sent_bytes() >= segments * chunking.mean_segment_bytes()
+}
 
 /// Whether it pays to name so many orphans, if `sent_bytes` have been sent since the last root.
 pub(crate) fn pays_for(orphans: usize, sent_bytes: u64, chunking: Chunking) -> bool {

@@ -18,9 +18,16 @@ use crate::{
 pub(crate) struct Parent {
     pub block_ref: BlockRef,
     pub children: Vec<Placed>,
+    /// It is at the home of this client's own pointer blocks.
+    pub is_own: bool,
 }
 
 impl Parent {
+    /// Its address and its children.
+    pub fn described(&self) -> (Address, Vec<Child>) {
+        (self.block_ref.address, self.children.iter().map(|it| it.child).collect())
+    }
+
     /// The total size of the children that are leaves, and do not count as done yet.
     pub fn leaf_bytes(&self) -> u64 {
         let leaves = self.children.iter().filter(|it| it.child.subtree.height.is_leaf() && it.lookup != Lookup::InBase);
@@ -127,7 +134,8 @@ impl<'a> Tree<'a> {
                 itself.address = Address::of(self.upload.salt(), &described, &[]);
             }
             let placed = placer.pointer(itself, &children);
-            let parent = Parent { block_ref: self.upload.receipts.block_ref(placed.child.address), children };
+            let block_ref = self.upload.receipts.block_ref(placed.child.address);
+            let parent = Parent { block_ref, children, is_own: placed.is_own };
             if parent.block_ref.claim() {
                 self.parents.push(parent);
             } else {

@@ -38,14 +38,12 @@ use crate::{
         tree::Origin,
     },
     session::{POSTPONE_EVERY, Session},
-    unfinished::{Adopter, pays_for},
+    unfinished::{Adopter, is_worth_keeping, pays_for},
     upload::{BlockRef, Upload},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// The first root is due once this many segments' worth has been sent, which is 64 MiB.
-const FIRST_AFTER_SEGMENTS: u64 = 16;
-/// Each later one is due once this part of all that was sent is not kept yet, or else after [`LONGEST_GAP`].
+/// Each root after the first is due once this part of all that was sent is not kept yet, or else after [`LONGEST_GAP`].
 const UNKEPT_ONE_IN: u64 = 16;
 /// A root takes three batches or more, and what is sent in less time than this is soon sent again.
 const SHORTEST_GAP: Duration = Duration::from_secs(2);
@@ -153,8 +151,7 @@ impl<'a> Keeper<'a> {
     }
 
     fn has_sent_enough(&self) -> bool {
-        let segments = if self.predecessor.get().is_some() { 1 } else { FIRST_AFTER_SEGMENTS };
-        self.upload.progress.sent_bytes() >= segments * self.session.client.options.chunking.mean_segment_bytes()
+        is_worth_keeping(&self.upload.progress, self.session.client.options.chunking)
     }
 
     fn ask<T>(&self, question: fn(&mut Frontier) -> Vec<T>) -> Vec<T> {

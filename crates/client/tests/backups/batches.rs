@@ -24,7 +24,7 @@ fn grouped() -> Grid {
 }
 
 /// A batch takes the blocks of one write that share a home.
-fn batches(grid: &Grid) -> usize {
+pub fn batches(grid: &Grid) -> usize {
     let writes = std::mem::take(&mut grid.state().writes);
     writes.iter().map(|(_, blocks)| BTreeSet::from_iter(blocks.iter().map(|it| it.address.home())).len()).sum()
 }

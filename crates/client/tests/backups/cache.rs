@@ -85,3 +85,21 @@ async fn the_leaves_are_those_of_a_plain_scan_with_any_cache_and_in_any_order_of
     }
     assert!(hashed_bytes < read_bytes / 2, "the cache was of little use: {hashed_bytes} of {read_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_base_is_read_from_the_grid_only_where_the_cache_has_lost_it() {
+    let (grid, cache, mut data) = (Grid::default(), MemoryCache::default(), noise("base", 100_000));
+    let (client, mut dice, mut reads) = (grid.client(), Dice(1), Vec::new());
+    for night in 0..40 {
+        dice.edit(&mut data, 500);
+        if night % 2 == 1 {
+            cache.with_files(|files| files.values_mut().for_each(|file| dice.edit(file, 100)));
+        }
+        grid.state().read.clear();
+        let root =
+            client.put_bytes(&ledger(), data.clone(), PutOptions { whole: true, ..with(&cache) }).await.unwrap().root;
+        reads.push(grid.state().read.len());
+        assert!(client.get_bytes(&root).await.unwrap() == data, "night {night}");
+    }
+    assert!(reads.iter().step_by(2).all(|reads| *reads == 0) && reads.iter().any(|reads| *reads > 0), "{reads:?}");
+}

@@ -188,7 +188,7 @@ async fn a_cache_that_is_lost_or_old_costs_only_the_changed_leaves() {
 
 #[tokio::test(start_paused = true)]
 async fn the_loss_of_any_files_of_the_cache_costs_one_night() {
-    for lost in [0..1, 1..2, 2..3, 0..3] {
+    for lost in [0..1, 1..2, 2..3, 3..4, 0..4] {
         for mut machine in Machine::of_each_kind().await.into_iter().take(2) {
             for night in 1..=9 {
                 if night == 3 {

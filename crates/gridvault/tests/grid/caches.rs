@@ -2,13 +2,17 @@
 
 use crate::odd_files::assert_prints;
 
-/// `night KEY` stores `data` with one more line, and checks it. `secret` stands for that of each file of the cache.
+/// `night KEY` stores `data` with one more line, and checks it. `secrets` stands for those of the cache's three files that
+/// have one. The fourth begins with a pointer block of that night.
 const NIGHTS: &str = r#"
         head -c 6M /dev/urandom >data; mkdir home; export HOME=$PWD/home; unset XDG_CACHE_HOME; cache=home/.cache/gridvault-fingerprints
         night() { echo more >>data; gridvault put "$@" data; gridvault get $1 | cmp - data; }
         count() { find home -name '*.gridvault-*' | wc -l; }
-        secret() { head -qc 32 $cache/*-cache | cksum; }
-        after() { before=$(secret); eval "$1"; night db; [ "$(secret)" = "$before" ] && echo kept || echo new; }
+        secrets() { for file in $cache/*-cache; do head -c 32 $file | cksum; done; }
+        after() {
+            secrets >before; eval "$1"; night db
+            case $(secrets | grep -cxFf before) in 3) echo kept ;; 0) echo new ;; *) echo some ;; esac
+        }
 "#;
 
 #[test]
@@ -36,7 +40,7 @@ fn the_cache_stays_small() {
         large=$cache/$(printf %064d 0).gridvault-cache
         head -c 3M /dev/zero >$large; touch -d yesterday $large; night mail; count
         head -c 19M /dev/zero >home/filler; night mail; count"#;
-    assert_prints(&format!("{NIGHTS}{script}"), "0 3 6 3 3 6 0");
+    assert_prints(&format!("{NIGHTS}{script}"), "0 4 8 4 4 8 0");
 }
 
 #[test]
@@ -48,7 +52,7 @@ fn backups_work_at_the_same_time_and_without_a_home_and_leave_the_cache_out() {
         touch home/letter; gridvault backup home home; gridvault restore home out; find out -mindepth 1 | sort
         HOME=$PWD/nowhere night db; test -e nowhere || echo none
         mount --bind -o ro home home; night db"#;
-    assert_prints(&format!("{NIGHTS}{script}"), "3 out/.cache out/letter none");
+    assert_prints(&format!("{NIGHTS}{script}"), "4 out/.cache out/letter none");
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! The second stage: builds a backup on a *base*: an earlier tree, usually last night's. The client reads the base's pointer blocks, and
-//! asks no leader about a block that it finds there. The gateway derives that block's receipt from the receipt for the
+//! The second stage: builds a backup on a *base*: an earlier tree, usually last night's. The client reads the base's pointer blocks, unless
+//! it has kept them, and asks no leader about a block that it finds there. The gateway derives that block's receipt from the receipt for the
 //! base's top (R21).
 //!
 //! A base is only a hint. The client names every leaf itself, and a base can only tell it where a block with that hash
@@ -35,10 +35,13 @@ use self::{
 };
 use crate::{
     Result,
-    put::scan::{
-        batcher::Batch,
-        leaf::{Leaf, stream_bytes},
-        scanner::Foresight,
+    put::{
+        recall::pointers::Pointers,
+        scan::{
+            batcher::Batch,
+            leaf::{Leaf, stream_bytes},
+            scanner::Foresight,
+        },
     },
     subtrees::read_lists,
     tree::{Part, split_list},
@@ -123,7 +126,14 @@ pub(crate) struct Base<'a> {
 impl<'a> Base<'a> {
     /// `is_cached` if the client's cache knows the stream's last backup, and `can_reread` if the backup can have the data of
     /// a leaf again.
-    pub fn new(upload: &'a Upload<'a>, roots: &[Root], hint: BaseHint, is_cached: bool, can_reread: bool) -> Self {
+    pub fn new(
+        upload: &'a Upload<'a>,
+        roots: &[Root],
+        hint: BaseHint,
+        kept: Option<Arc<Pointers>>,
+        is_cached: bool,
+        can_reread: bool,
+    ) -> Self {
         let BaseHint { offset, max_bytes, .. } = hint;
         let index = Index { frees_early: can_reread && !upload.detour.is_needed(), ..Index::default() };
         let look_back = LOOK_BACK * upload.client().options.chunking.mean_segment_bytes();
@@ -139,7 +149,7 @@ impl<'a> Base<'a> {
         Self {
             upload,
             candidates: roots.iter().map(candidate).collect(),
-            cache: Cache::new(upload.client().options, index),
+            cache: Cache::new(upload.client().options, index, kept),
             anchors: Anchors::default(),
             position: Position { candidate: 0, offset },
             stream_bytes: 0,

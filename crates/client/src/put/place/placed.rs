@@ -5,7 +5,7 @@ use gridvault_block::{Child, Home};
 use crate::{
     put::{
         base::Twin,
-        encode::{Encoded, Standing},
+        encode::{Author, Encoded, Standing},
     },
     sealer::{LeafId, Payload},
     upload::{BlockRef, Upload},
@@ -22,8 +22,9 @@ pub(crate) struct Placed {
     /// Those of a new delta.
     pub bases: Vec<BlockRef>,
     pub lookup: Lookup,
-    /// No other client is likely to have it.
+    /// It is a pointer block that no other client is likely to have.
     pub is_own: bool,
+    pub author: Author,
     /// See [`Encoded::twin`].
     pub twin: Option<Twin>,
 }
@@ -45,17 +46,27 @@ impl Placed {
     /// For a block that is no leaf of the stream, or no new one.
     pub fn new(upload: &Upload<'_>, child: Child, payload: Option<Payload>, lookup: Lookup) -> Self {
         let block_ref = upload.receipts.block_ref(child.address);
-        Self { id: None, child, block_ref, payload, bases: Vec::new(), lookup, is_own: false, twin: None }
+        Self {
+            id: None,
+            child,
+            block_ref,
+            payload,
+            bases: Vec::new(),
+            lookup,
+            is_own: false,
+            author: Author::Unknown,
+            twin: None,
+        }
     }
 
     /// Leaves the block at its address.
-    pub(super) fn staying(Encoded { id, child, block_ref, payload, bases, standing, is_own, twin }: Encoded) -> Self {
+    pub(super) fn staying(Encoded { id, child, block_ref, payload, bases, standing, author, twin }: Encoded) -> Self {
         let lookup = match standing {
             Standing::Proven => Lookup::InBase,
             Standing::Delta => Lookup::Bundled,
             Standing::Fixed | Standing::Movable => Lookup::Due,
         };
-        Self { id, child, block_ref, payload, bases, lookup, is_own, twin }
+        Self { id, child, block_ref, payload, bases, lookup, is_own: false, author, twin }
     }
 
     pub(super) fn moved(mut block: Encoded, home: Home, lookup: Lookup) -> Self {

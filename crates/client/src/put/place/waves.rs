@@ -3,7 +3,7 @@
 //! What a batch takes over from the base holds no data and so little of the window, and a wave of a later night spans many
 //! batches.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_api::Placement;
 use tokio::{
@@ -12,11 +12,12 @@ use tokio::{
 };
 
 use crate::{
-    Options,
+    Options, Progress,
     put::{
         encode::{Run, has_new_deltas},
         scan::batcher::LINGER,
     },
+    unfinished::is_worth_keeping,
 };
 
 /// A wave spans at most about this many segments, which is 128 MiB of the stream. Changes that are further apart have
@@ -36,8 +37,8 @@ pub(crate) struct Waves {
     runs: UnboundedReceiver<Run>,
     options: Options,
     placement: Placement,
-    /// Unfinished roots keep what the waves have stored.
-    is_resumable: bool,
+    /// The backup's progress, if unfinished roots keep what the waves have stored.
+    resumable: Option<Arc<Progress>>,
     is_first: bool,
     /// How full the last wave was, if time cut it short. The next ends where that one would have. Otherwise all later
     /// waves would shift, and another backup of the same data would miss each bundle's part before its head's wave.
@@ -45,8 +46,13 @@ pub(crate) struct Waves {
 }
 
 impl Waves {
-    pub fn new(runs: UnboundedReceiver<Run>, options: Options, placement: Placement, is_resumable: bool) -> Self {
-        Self { runs, options, placement, is_resumable, is_first: true, filled: 0 }
+    pub fn new(
+        runs: UnboundedReceiver<Run>,
+        options: Options,
+        placement: Placement,
+        resumable: Option<Arc<Progress>>,
+    ) -> Self {
+        Self { runs, options, placement, resumable, is_first: true, filled: 0 }
     }
 
     /// Returns the blocks of the next wave, and whether the stream ends with them.
@@ -68,7 +74,9 @@ impl Waves {
                 }
                 _ if new >= options.chunking.mean_children() => timeout(IDLE, self.runs.recv()).await,
                 // No unfinished root can keep deltas until they are written.
-                _ if self.is_resumable && has_deltas => timeout(IDLE, self.runs.recv()).await,
+                _ if has_deltas && self.resumable.as_ref().is_some_and(|it| is_worth_keeping(it, options.chunking)) => {
+                    timeout(IDLE, self.runs.recv()).await
+                }
                 // However long the source is idle, leaves wait until there are enough for a bundle.
                 _ => Ok(self.runs.recv().await),
             };

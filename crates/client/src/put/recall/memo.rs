@@ -6,6 +6,7 @@ use gridvault_api::{Key, Root};
 use gridvault_block::Address;
 use parking_lot::Mutex;
 
+use super::file_names::files_for;
 use crate::{
     Cache, Client, Fingerprint, Fingerprinter,
     cache::file::{Keys, Reader, Record, Writer},
@@ -44,8 +45,7 @@ impl Memo {
     /// Reads the file of `key`, or else that of the first of its `bases` that has one.
     pub async fn open(client: &Client, cache: Arc<dyn Cache>, sealer: &Sealer, key: &Key, bases: &[Root]) -> Self {
         let name = |key: &Key| sealer.name(key.as_str().as_bytes()).to_string();
-        let keys = [key].into_iter().chain(bases.iter().map(|base| &base.key));
-        let earlier = Vec::from_iter(keys.map(|it| (name(it), it != key && it.differs_only_in_time(key))));
+        let earlier = files_for(key, bases, name);
         let (own, secret, rules) = (name(key), new_secret(&*client.host), sealer.rules());
         let open = move || {
             let read = |name: &str| or_without(cache.open(name).and_then(|file| Reader::new(file, &rules)));

@@ -53,7 +53,7 @@ impl Held {
 impl Carried {
     /// Call this for each attempt, so that it picks up renewed receipts.
     pub fn blocks(&self, upload: &Upload<'_>) -> Vec<NewBlock> {
-        let pointer = |Parent { block_ref, children }: &Parent| {
+        let pointer = |Parent { block_ref, children, .. }: &Parent| {
             Outgoing::pointer(block_ref.address, children.iter().map(|it| receipt_or_blank(upload, it)).collect())
         };
         self.leaves.iter().cloned().chain(self.parents.iter().map(pointer)).map(Outgoing::into_block).collect()

@@ -51,7 +51,9 @@ pub(super) fn gathered(options: Options, waves: UnboundedReceiver<Wave>) -> impl
 pub(super) fn add_higher(upload: &Upload<'_>, blocks: &mut Vec<Outgoing>, higher: &[Parent]) {
     let (client, mut earlier) = (upload.client(), BTreeSet::from_iter(blocks.iter().map(Outgoing::address)));
     let mut weight: usize = blocks.iter().map(Outgoing::weight).sum();
-    for Parent { block_ref, children } in higher.iter().filter(|parent| parent.block_ref.state().receipt().is_none()) {
+    for Parent { block_ref, children, .. } in
+        higher.iter().filter(|parent| parent.block_ref.state().receipt().is_none())
+    {
         let receipt = |Placed { child, block_ref: of_child, .. }: &Placed| {
             let is_earlier = earlier.contains(&child.address) && child.address.home() == block_ref.address.home();
             of_child.state().receipt().or(is_earlier.then(|| Receipt::blank(*child, NEVER_OLD)))
