@@ -90,6 +90,17 @@ fn a_crowded_leader_answers_more_lookups_than_its_own_disk_could() {
 }
 
 #[test]
+fn a_large_lookup_waits_a_while_for_the_disk_on_which_its_pages_share_a_read() {
+    let (grid, tops) = crowded_grid(32 << 10);
+    let (leader, small) = (leader_of(&grid), lookups(&grid, &tops, 1).remove(0));
+    assert!(grid.ask(&leader, &small).is_ok());
+    grid.inject_disk_fault(&grid.peers(), DiskFault::SlowReads(30));
+    let large = tops.chunks(100).take(3).map(|tops| Locate { addresses: tops.to_vec(), ..small });
+    assert_eq!(grid.finish(grid.begin_asking(&leader, large.collect(), Duration::ZERO)), 3);
+    assert!(!grid.has_reached(HELPED));
+}
+
+#[test]
 fn a_crowded_leader_does_without_peers_whose_pages_are_rotten_or_never_come() {
     let (grid, tops) = crowded_checkpoint();
     let (leader, mut others) = (leader_of(&grid), grid.peers());

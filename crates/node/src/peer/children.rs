@@ -39,6 +39,8 @@ use crate::{Node, local_map::LocalMap, rpc::Rpc};
 
 /// A lookup that has waited this long for the leader's disk turns to the peers.
 const HELP_AFTER: Duration = Duration::from_millis(50);
+/// It waits so much longer for each block. A peer seeks for each page, while neighbours share a read on the leader's disk.
+const WAIT_PER_BLOCK: Duration = Duration::from_millis(2);
 /// So many peers read for one disk at once, each a single page. Their own commits thus wait for one more seek at most.
 const HELPERS: usize = 9;
 const HELPER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -142,7 +144,8 @@ impl ChildrenReader {
             return Ok(lookup.found);
         }
         let _place = self.places.try_acquire().map_err(|_| Error::Overloaded)?;
-        let (help_at, mut failures) = (Instant::now() + HELP_AFTER, 0);
+        let wait = HELP_AFTER + WAIT_PER_BLOCK * lookup.lacking().count() as u32;
+        let (help_at, mut failures) = (Instant::now() + wait.min(STALL_TIMEOUT / 2), 0);
         loop {
             let helper = async {
                 sleep_until(help_at).await;
