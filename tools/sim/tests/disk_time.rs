@@ -108,6 +108,13 @@ fn r13_work_that_nobody_waits_for_rests_beside_backups_and_hurries_once_they_end
 }
 
 #[test]
+fn r13_a_busy_hard_disk_writes_several_pieces_of_a_checkpoint_for_one_seek() {
+    let grid = grid_with_small_files(|shape| shape.settings.checkpoint_after_bytes = 64 << 10);
+    let [pieces, seeks] = ["a write to a checkpoint", "a write-back of a checkpoint"].map(|it| grid.times_reached(it));
+    assert!((pieces / 8..=pieces / 4).contains(&seeks) && seeks > 0, "{seeks} seeks for {pieces} pieces");
+}
+
+#[test]
 fn r10_a_busy_hard_disk_attests_by_its_syncs_unless_it_has_stopped_answering_reads() {
     let hardware = Hardware { disk_iops: 20, ..Hardware::EXACT_HARD_DISK };
     let mut shape = Shape { nodes: 12, ..Shape::to_scale(hardware) };

@@ -508,8 +508,18 @@ impl Files for Mounted {
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.charge(0, bytes.len());
         self.put(name, offset, bytes)?;
+        if name.contains("/run-") {
+            self.disk.world.mark("a write to a checkpoint");
+        }
         if self.disk.fault() == Some(DiskFault::Quick) && name.contains("container") {
             self.disk.world.step(&self.process, Step::Disk("direct_write"));
+        }
+        Ok(())
+    }
+
+    fn write_back(&self, names: &[String]) -> io::Result<()> {
+        if names.iter().any(|name| name.contains("/run-")) {
+            self.disk.world.mark("a write-back of a checkpoint");
         }
         Ok(())
     }
