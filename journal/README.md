@@ -432,3 +432,7 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5750 [What the new placement costs the coordinator](5750-what-the-new-placement-costs-the-coordinator.md)
 - 5751 [Growth in half the terms, and splits that do not wait for the whole grid](5751-fewer-terms-and-no-waiting-for-splits.md)
 - 5720 [Roll calls that overlap](5720-roll-calls-that-overlap.md)
+- 5661 [A leader keeps its log's children in memory](5661-a-leader-keeps-its-logs-children.md)
+- 5662 [Peers read pages for a crowded leader](5662-peers-read-pages-for-a-crowded-leader.md)
+- 5663 [Every queue of a node](5663-every-queue-of-a-node.md)
+- 5665 [The seeks of a checkpoint](5665-the-seeks-of-a-checkpoint.md)
