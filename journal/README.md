@@ -436,3 +436,5 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5662 [Peers read pages for a crowded leader](5662-peers-read-pages-for-a-crowded-leader.md)
 - 5663 [Every queue of a node](5663-every-queue-of-a-node.md)
 - 5665 [The seeks of a checkpoint](5665-the-seeks-of-a-checkpoint.md)
+- 5752 [What grew with the square of the supernodes in a round](5752-what-grew-with-the-square-in-a-round.md)
+- 5753 [Fills go slowly in a crowd](5753-fills-go-slowly-in-a-crowd.md)

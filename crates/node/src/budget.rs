@@ -6,12 +6,16 @@
 //! is a leaky bucket: work runs up a debt that drains at the rate, and waits while the debt is more than its urgency
 //! allows. A scheduled scrub has a bucket on each disk, so it takes no longer on a node with many disks.
 //!
+//! While a [crowd](crate::crowd) writes, each disk has another for its fills, unless they are urgent. A repair reads nine
+//! disks at once, and would move several times the bytes of all backups, whose calls wait behind them (journal 5753).
+//!
 //! Work that backups are waiting for is not limited at all.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::select_all;
 use gridvault_protocol::{
+    limits::Limits,
     maintenance::Load,
     map::{Map, Settings},
 };
@@ -22,8 +26,14 @@ use tokio::{
     time::Instant,
 };
 
+use crate::crowd::Crowd;
+
 /// The part of the budget that is left while the node is taking backups.
 const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
+/// What is left to a disk's fills while a crowd writes: this share of its part of the budget.
+const SHARE_IN_A_CROWD: f64 = 1.0 / 12.0;
+/// They have at least so many pieces a second, which is about a tenth of what a hard disk can write.
+const PIECES_IN_A_CROWD: usize = 16;
 /// How long a node counts as busy after a client's write. This must outlast a stall, or background work would speed up
 /// just when it has stalled the backups.
 const BUSY_FOR: Duration = Duration::from_secs(3);
@@ -40,6 +50,8 @@ pub struct Budget {
     busy_until: Arc<Mutex<Instant>>,
     account: Arc<Mutex<Account>>,
     scrub_account: Mutex<Account>,
+    crowd_account: Mutex<Account>,
+    disks: usize,
     recodings: Arc<[Semaphore; RECODINGS.len()]>,
 }
 
@@ -52,13 +64,28 @@ impl Account {
     fn new() -> Mutex<Self> {
         Mutex::new(Self { debt_bytes: 0.0, as_of: Instant::now() })
     }
+
+    /// Drains the debt at `rate`, and adds `cost` if what is left is within the credit. Or else returns how long to wait.
+    fn try_charge(&mut self, cost: f64, rate: f64, credit_seconds: f64) -> Option<Duration> {
+        let now = Instant::now();
+        self.debt_bytes = (self.debt_bytes - (now - self.as_of).as_secs_f64() * rate).max(0.0);
+        self.as_of = now;
+
+        let excess_seconds = self.debt_bytes / rate - credit_seconds;
+        if excess_seconds > 0.0 {
+            return Some(Duration::try_from_secs_f64(excess_seconds).unwrap_or(Duration::MAX));
+        }
+        self.debt_bytes += cost;
+        None
+    }
 }
 
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>, disks: usize) -> Self {
         let busy_until = Arc::new(Mutex::new(Instant::now()));
         let recodings = Arc::new(std::array::from_fn(|_| Semaphore::new(disks.div_ceil(DISKS_PER_RECODING).max(1))));
-        Self { map, busy_until, account: Arc::new(Account::new()), scrub_account: Account::new(), recodings }
+        let [account, scrub_account, crowd_account] = [(); 3].map(|()| Account::new());
+        Self { map, busy_until, account: Arc::new(account), scrub_account, crowd_account, disks, recodings }
     }
 
     /// Waits until one of the node's leaders may recode a container. The turn ends when the result is dropped.
@@ -69,10 +96,11 @@ impl Budget {
         select_all(open.map(|(turn, _)| Box::pin(turn.acquire()))).await.0
     }
 
-    /// The same budget, with a bucket of its own for scheduled scrubs.
+    /// The same budget, with buckets of its own for scheduled scrubs and for fills in a crowd.
     pub fn for_a_disk(&self) -> Arc<Self> {
         let (map, busy_until, account) = (self.map.clone(), self.busy_until.clone(), self.account.clone());
-        Arc::new(Self { map, busy_until, account, scrub_account: Account::new(), recodings: self.recodings.clone() })
+        let (scrub_account, crowd_account, recodings) = (Account::new(), Account::new(), self.recodings.clone());
+        Arc::new(Self { map, busy_until, account, scrub_account, crowd_account, disks: self.disks, recodings })
     }
 
     /// Notes that a backup is being served, which slows background work for a while.
@@ -91,9 +119,25 @@ impl Budget {
 
     /// Waits until work of this urgency may go ahead, and then charges for its `bytes`.
     pub async fn spend(&self, bytes: usize, urgency: Urgency) {
-        while let Some(wait) = self.try_spend(bytes, urgency) {
-            tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_SLEEP)).await;
+        wait_for(|| self.try_spend(bytes, urgency)).await;
+    }
+
+    /// Like [`Self::spend`], for a fill of this budget's disk.
+    pub async fn spend_on_a_fill(&self, bytes: usize, urgency: Urgency, crowd: &Crowd, limits: &Limits) {
+        let in_a_crowd = || {
+            let share = SHARE_IN_A_CROWD * self.full_rate() / self.disks.max(1) as f64;
+            let rate = share.max((PIECES_IN_A_CROWD * limits.piece_bytes) as f64);
+            self.crowd_account.lock().try_charge(bytes as f64, rate, 0.0)
+        };
+        if matches!(urgency, Urgency::Deferrable | Urgency::Normal) {
+            wait_for(|| crowd.is_writing().then(in_a_crowd).flatten()).await;
         }
+        self.spend(bytes, urgency).await;
+    }
+
+    fn full_rate(&self) -> f64 {
+        let configured = self.map.borrow().as_ref().map(|map| map.settings.budget_bytes_per_second);
+        configured.unwrap_or(Settings::default().budget_bytes_per_second).max(1) as f64
     }
 
     /// Charges for `bytes`, or else returns how long to wait.
@@ -106,20 +150,16 @@ impl Budget {
             Urgency::Critical => (0.1, 0.2),
             Urgency::Awaited => return None,
         };
-        let configured = self.map.borrow().as_ref().map(|map| map.settings.budget_bytes_per_second);
-        let full_rate = configured.unwrap_or(Settings::default().budget_bytes_per_second).max(1) as f64;
         let account = if urgency == Urgency::Low { &self.scrub_account } else { &*self.account };
-        let (mut account, now) = (account.lock(), Instant::now());
-        let rate = if self.is_busy() { full_rate * SHARE_WHILE_BUSY } else { full_rate };
-        account.debt_bytes = (account.debt_bytes - (now - account.as_of).as_secs_f64() * rate).max(0.0);
-        account.as_of = now;
+        let rate = if self.is_busy() { self.full_rate() * SHARE_WHILE_BUSY } else { self.full_rate() };
+        account.lock().try_charge(bytes as f64 * price, rate, credit_seconds)
+    }
+}
 
-        let excess_seconds = account.debt_bytes / rate - credit_seconds;
-        if excess_seconds > 0.0 {
-            return Some(Duration::try_from_secs_f64(excess_seconds).unwrap_or(Duration::MAX));
-        }
-        account.debt_bytes += bytes as f64 * price;
-        None
+/// Tries until there is nothing more to wait for.
+async fn wait_for(try_to_charge: impl Fn() -> Option<Duration>) {
+    while let Some(wait) = try_to_charge() {
+        tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_SLEEP)).await;
     }
 }
 
@@ -179,6 +219,26 @@ mod tests {
         assert_eq!(tenths(Urgency::Critical, false).await, 1);
         assert_eq!(tenths(Urgency::Normal, true).await, 30);
         assert_eq!(tenths(Urgency::Awaited, true).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn r13_in_a_crowd_each_disk_fills_slowly_unless_that_is_urgent() {
+        let seconds = async |tokens: u32, urgency: Urgency| {
+            let (node, crowd, began) = (Budget::new(watch::channel(None).1, 2), Crowd::default(), Instant::now());
+            let fill = async |disk: Arc<Budget>| {
+                for _ in 0..160 {
+                    node.yield_to_clients();
+                    (0..tokens).for_each(|token| crowd.note(gridvault_api::Serial(token)));
+                    disk.spend_on_a_fill(1 << 20, urgency, &crowd, &Limits::default()).await;
+                }
+            };
+            tokio::join!(fill(node.for_a_disk()), fill(node.for_a_disk()));
+            began.elapsed().as_secs_f64().round() as u64
+        };
+        assert_eq!(seconds(8, Urgency::Normal).await, 5);
+        assert_eq!(seconds(100, Urgency::Normal).await, 10);
+        assert_eq!(seconds(100, Urgency::Deferrable).await, 10);
+        assert_eq!(seconds(100, Urgency::High).await, 2);
     }
 
     #[tokio::test(start_paused = true)]

@@ -35,6 +35,10 @@ impl Crowd {
         writers.push_back((token, Instant::now()));
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.beat_ms().is_some()
+    }
+
     /// How long a leader holds back its next batch. One that has only just missed the beat can still make the sync.
     pub fn until_sending(&self, wall_clock_ms: u64) -> Duration {
         let late_ms = |beat_ms| Some(wall_clock_ms % beat_ms).filter(|late_ms| *late_ms > beat_ms / 8);

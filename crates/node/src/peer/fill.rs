@@ -49,6 +49,7 @@ use crate::{
     Node,
     budget::{Budget, rest},
     failed_reads::prompt_surveys,
+    gateway::Meter,
     gather::{BlockReader, Purpose},
     local_map::LocalMap,
     rpc::Rpc,
@@ -77,12 +78,6 @@ struct Progress {
 impl Progress {
     fn note_step(&self) {
         *self.last_step.lock() = Instant::now();
-    }
-
-    async fn spend(&self, budget: &Budget, bytes: usize, urgency: Urgency) {
-        let _waiting = self.waiting.clone();
-        budget.spend(bytes, urgency).await;
-        self.note_step();
     }
 
     /// Means something only while a fill is under way.
@@ -277,6 +272,7 @@ pub struct Filler {
     map: Arc<LocalMap>,
     rpc: Arc<Rpc>,
     budget: Arc<Budget>,
+    meter: Arc<Meter>,
     block_reader: Arc<BlockReader>,
     store: Arc<Store>,
     claims: Arc<Claims>,
@@ -307,6 +303,7 @@ impl Filler {
             map: node.map.clone(),
             rpc: node.rpc.clone(),
             budget: node.budget.for_a_disk(),
+            meter: node.meter.clone(),
             block_reader: node.block_reader.clone(),
             store: store.clone(),
             claims: claims.clone(),
@@ -538,11 +535,17 @@ impl Filler {
         let turn = async {
             let turn =
                 self.turns[urgency as usize].acquire_many(permits as u32).await.map_err(|_| Fault::Misdirected)?;
-            self.progress.spend(&self.budget, bytes, urgency).await;
+            self.spend(bytes, urgency).await;
             self.store.rest(urgency).await;
             Ok(turn)
         };
         self.within_term(shard, turn).await?
+    }
+
+    async fn spend(&self, bytes: usize, urgency: Urgency) {
+        let _waiting = self.progress.waiting.clone();
+        self.budget.spend_on_a_fill(bytes, urgency, &self.meter.crowd, &self.store.limits).await;
+        self.progress.note_step();
     }
 
     /// Gives up a wait for the budget when the term ends. The next term's fill of the same file may be more urgent.
@@ -668,7 +671,7 @@ impl Filler {
         }
         let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
         let bytes = locations.iter().map(|location| location.payload.content_bytes()).sum();
-        self.progress.spend(&self.budget, bytes, urgency).await;
+        self.spend(bytes, urgency).await;
         let mut supernode: Supernode = self.claims.claim(shard).await?;
         for (slot, is_absent) in supernode.slots.iter_mut().zip(image.absent) {
             slot.previous_owners.retain(|previous_owner| !image.silent.contains(previous_owner));
