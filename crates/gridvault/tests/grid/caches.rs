@@ -2,17 +2,13 @@
 
 use crate::odd_files::assert_prints;
 
-/// `night KEY` stores `data` with one more line, and checks it. `secrets` stands for those of the cache's three files that
-/// have one. The fourth begins with a pointer block of that night.
+/// `night KEY` stores `data` with one more line, and checks it. `secret` stands for that of each file of the cache.
 const NIGHTS: &str = r#"
         head -c 6M /dev/urandom >data; mkdir home; export HOME=$PWD/home; unset XDG_CACHE_HOME; cache=home/.cache/gridvault-fingerprints
         night() { echo more >>data; gridvault put "$@" data; gridvault get $1 | cmp - data; }
         count() { find home -name '*.gridvault-*' | wc -l; }
-        secrets() { for file in $cache/*-cache; do head -c 32 $file | cksum; done; }
-        after() {
-            secrets >before; eval "$1"; night db
-            case $(secrets | grep -cxFf before) in 3) echo kept ;; 0) echo new ;; *) echo some ;; esac
-        }
+        secret() { head -qc 32 $cache/*-cache | cksum; }
+        after() { before=$(secret); eval "$1"; night db; [ "$(secret)" = "$before" ] && echo kept || echo new; }
 "#;
 
 #[test]

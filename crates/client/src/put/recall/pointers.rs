@@ -1,7 +1,7 @@
 //! Keeps the pointer blocks that a backup has read or built, so that the next need not read its base from the grid. Each such
 //! read would cost a hard disk a seek.
 //!
-//! The file has the blocks' children end to end, then an index of their places, and then the offset of that. A block is checked
+//! The file has a [`HEADER`], the blocks' children end to end, an index of their places, and the offset of that. A block is checked
 //! against its address, like one from the grid. So the file needs no secret, and says nothing of what is stored.
 
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use super::{file_names::files_for, memo::or_without};
 use crate::{Cache, CacheDraft, CacheFile, upload::Upload};
 
+/// Tells a person what the file is. It stands where the cache's other files have their secret.
+const HEADER: &[u8; 32] = b"gridvault pointer blocks, no. 1\n";
 /// The blocks of a stream's first 256 GiB or more are kept. Their index takes 2 MiB.
 const MAX_BLOCKS: usize = 1 << 17;
 /// A block's short hash, its offset and its length, as postcard writes them at most.
@@ -37,7 +39,6 @@ pub(crate) struct Pointers {
     superseded: Option<String>,
 }
 
-#[derive(Default)]
 struct New {
     index: BTreeMap<u64, Place>,
     /// The length of the file, with what is unwritten.
@@ -55,7 +56,8 @@ impl Pointers {
             let found = earlier.into_iter().find_map(|(name, is_older)| Some((read(&name)?, is_older.then_some(name))));
             let (old, superseded) = found.map(|((index, file), name)| ((file, index), name)).unzip();
             let draft = Mutex::new(or_without(cache.create_large(&own)));
-            Self { cache, salt, old, new: Mutex::default(), draft, superseded: superseded.flatten() }
+            let new = Mutex::new(New { index: BTreeMap::new(), end: HEADER.len() as u32, unwritten: HEADER.into() });
+            Self { cache, salt, old, new, draft, superseded: superseded.flatten() }
         };
         upload.client().host.compute(open).await
     }
