@@ -23,6 +23,8 @@ pub struct Limits {
     pub batch_bytes: usize,
     /// The journal begins a new segment at this size.
     pub segment_bytes: u64,
+    /// A hard disk writes each container in stretches of this size, which take it three times as long as their seeks.
+    pub write_back_bytes: u64,
     /// How far a log may run ahead of its checkpoints before clients' writes are held back.
     pub log_backlog_bytes: u64,
     /// The memory in which a node keeps the lists of all its rounds and checkpoints. The rest of them go to disk.
@@ -53,6 +55,7 @@ impl Default for Limits {
             piece_bytes: PIECE_BYTES,
             batch_bytes: BATCH_BYTES,
             segment_bytes: 64 << 20,
+            write_back_bytes: 4 << 20,
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
             hint_from_bytes: 2 << 20,

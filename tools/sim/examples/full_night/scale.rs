@@ -59,6 +59,7 @@ impl Scale {
         Limits {
             piece_bytes: usual.piece_bytes / self.journal() as usize,
             segment_bytes: usual.segment_bytes / self.journal(),
+            write_back_bytes: usual.write_back_bytes / self.of_file("container"),
             log_backlog_bytes: usual.log_backlog_bytes / self.metadata(),
             spill_after_bytes: usual.spill_after_bytes / self.metadata() as usize,
             hint_from_bytes: usual.hint_from_bytes / self.data(),

@@ -82,6 +82,7 @@ impl Shape {
                 piece_bytes: limits.piece_bytes / SCALE as usize,
                 batch_bytes: limits.batch_bytes / SCALE as usize,
                 segment_bytes: limits.segment_bytes / SCALE,
+                write_back_bytes: limits.write_back_bytes / SCALE,
                 write_window_bytes: limits.write_window_bytes / SCALE as usize,
                 ..limits
             },
