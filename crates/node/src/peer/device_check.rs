@@ -1,6 +1,12 @@
 //! Showing that a disk still works, by an operation that began after the question came (R6, R10).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join;
 use gridvault_protocol::read_ration::{READ_EVERY, ReadRation};
@@ -25,6 +31,9 @@ const SYNC_WAIT: Duration = Duration::from_millis(150);
 const SYNC_WAITS_OF_A_BUSY_DISK: u32 = 4;
 /// A sync does not show that a disk answers reads.
 const BUSY_DISK_READS_EVERY: Duration = Duration::from_secs(5);
+/// A hard disk behind a controller's cache syncs as quickly as an SSD. It shows itself by so many slow reads in a row.
+const SLOW_READS_OF_A_HARD_DISK: u64 = 8;
+const SLOW_READ: Duration = Duration::from_millis(5);
 
 pub struct DeviceCheck {
     store: Arc<Store>,
@@ -33,15 +42,17 @@ pub struct DeviceCheck {
     read_begins: Notify,
     /// When the last read showed the disk to work. `None` if it did not.
     last_read: Mutex<Option<Instant>>,
+    /// How many have been slow since the last quick one.
+    slow_reads: AtomicU64,
     ration: Mutex<ReadRation>,
     started: Instant,
 }
 
 impl DeviceCheck {
     pub(super) fn new(store: &Arc<Store>) -> Self {
-        let (reads, read_begins, last_read, ration) = Default::default();
+        let (reads, read_begins, last_read, slow_reads, ration) = Default::default();
         let (store, places, started) = (store.clone(), Semaphore::new(PLACES), Instant::now());
-        Self { store, places, reads, read_begins, last_read, ration, started }
+        Self { store, places, reads, read_begins, last_read, slow_reads, ration, started }
     }
 
     /// Succeeds if the disk has not failed, and answers a read that begins after the call. Writers wait for this, so it
@@ -78,11 +89,11 @@ impl DeviceCheck {
     }
 
     /// Like [`Self::at_once`], for a roll call. Any sync or check that a hard disk makes anyway answers it. Only if there
-    /// is none does it read, as its [ration](ReadRation) allows. Any other disk reads at once, since that costs it no seek.
+    /// is none does it read, as its [ration](ReadRation) allows. A disk that syncs and reads quickly reads at once.
     pub async fn in_turn(&self, is_for_one_backup: bool) -> bool {
         let Ok(_place) = self.places.try_acquire() else { return false };
         let (asked, read_begins) = (self.reads.ask(), self.read_begins.notified());
-        if !self.store.is_hard_disk() {
+        if !self.store.is_hard_disk() && self.slow_reads.load(Relaxed) < SLOW_READS_OF_A_HARD_DISK {
             return self.read(asked).await;
         }
         let may_sync = self.has_read_lately();
@@ -126,7 +137,10 @@ impl DeviceCheck {
     async fn read(&self, asked: Asked) -> bool {
         let read = |_| async {
             self.read_begins.notify_waiters();
+            let began = Instant::now();
             let works = self.store.run(|volume: &Volume| Ok(volume.works())).await == Ok(true);
+            let slow_reads = if began.elapsed() < SLOW_READ { 0 } else { self.slow_reads.load(Relaxed) + 1 };
+            self.slow_reads.store(slow_reads, Relaxed);
             *self.last_read.lock() = works.then(Instant::now);
             works
         };

@@ -348,6 +348,15 @@ fn r10_a_crowd_of_backups_with_their_own_roll_calls_costs_a_hard_disk_two_reads_
 }
 
 #[test]
+fn r10_a_hard_disk_that_syncs_quickly_soon_rations_its_reads_too() {
+    let hardware = Hardware { disk_iops: 5000, ..Hardware::EXACT_HARD_DISK };
+    let grid = SimGrid::new(7, Shape { hardware: Some(hardware), ..Shape::default() });
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::SlowReads(8));
+    let reads = reads_for_own_roll_calls(&grid, 1, 10);
+    assert!(reads <= 8 + 2 * (10 + 2), "{reads} reads");
+}
+
+#[test]
 fn r10_a_backup_that_waits_for_its_turn_relies_on_no_earlier_read() {
     let grid = grid_of_hard_disks();
     grid.expect_losses(true);
