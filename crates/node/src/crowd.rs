@@ -17,9 +17,9 @@ use tokio::time::Instant;
 /// A token counts for this long after its last write.
 const MEMORY: Duration = Duration::from_secs(10);
 /// The milliseconds between beats, from so many tokens on. Each divides the next, so nodes that see different crowds still
-/// meet. A commit takes about five beats.
-const BEATS: [(usize, u64); 3] = [(9, 32), (12, 64), (MANY, 128)];
-const MANY: usize = 16;
+/// meet. A commit takes about six beats. Twice the longest would spare a busy arm 6% of its time.
+const BEATS: [(usize, u64); 2] = [(9, 32), (MANY, 64)];
+const MANY: usize = 12;
 
 /// The tokens that have written last, and when, the oldest first.
 #[derive(Default)]
@@ -69,8 +69,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_many_tokens_set_a_beat_and_only_while_they_write() {
-        let crowds = [8, 9, 15, 1000].map(crowd_of);
-        assert_eq!(crowds.each_ref().map(Crowd::beat_ms), [None, Some(32), Some(64), Some(128)]);
+        let crowds = [8, 9, 12, 1000].map(crowd_of);
+        assert_eq!(crowds.each_ref().map(Crowd::beat_ms), [None, Some(32), Some(64), Some(64)]);
         tokio::time::sleep(MEMORY).await;
         assert_eq!(crowds.each_ref().map(Crowd::beat_ms), [None; 4]);
     }
@@ -81,8 +81,8 @@ mod tests {
         for now_ms in (0..300).chain(u64::MAX - 600..u64::MAX - 300) {
             let held = crowd.until_sending(now_ms);
             let at_the_disk = crowd.until_syncing(now_ms + held.as_millis() as u64);
-            assert!((16..=32).contains(&at_the_disk.as_millis()), "{now_ms}: {at_the_disk:?}");
-            assert!(held.max(crowd.until_syncing(now_ms)).as_millis() < 128);
+            assert!((8..=16).contains(&at_the_disk.as_millis()), "{now_ms}: {at_the_disk:?}");
+            assert!(held.max(crowd.until_syncing(now_ms)).as_millis() < 64);
         }
     }
 }

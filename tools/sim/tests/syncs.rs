@@ -23,14 +23,14 @@ fn syncs_a_second(grid: &SimGrid, tokens: u32) -> u64 {
     let measured = grid.finish(running);
     println!("{rate} syncs a second; the slowest small backup took {:?}", measured.slowest_small_backup());
     assert!(measured.failures.is_empty() && measured.terms_ended == 0, "{measured}");
-    assert!(measured.slowest_small_backup() < Duration::from_millis(1500), "{measured}");
+    assert!(measured.slowest_small_backup() < Duration::from_millis(500), "{measured}");
     rate
 }
 
 #[test]
 fn a_crowd_shares_the_syncs_of_a_hard_disk() {
     let grid = SimGrid::new(1, Shape::to_scale(Hardware::EXACT_HARD_DISK));
-    assert!(syncs_a_second(&grid, 300) <= 15);
+    assert!(syncs_a_second(&grid, 300) <= 20);
     grid.assert_reached(RESTS);
 }
 

@@ -67,8 +67,7 @@ impl DeviceCheck {
     pub async fn by_sync_if_busy(&self) -> Result<(), Fault> {
         if self.store.is_arm_busy() && self.has_read_lately() {
             let _place = self.places.try_acquire().map_err(|_| Fault::NotNow("the disk is stalled".into()))?;
-            // In a crowd, the next sync begins a beat after the last, and ends only then.
-            let hope = (2 * SYNC_WAIT).saturating_sub(self.store.idle_for());
+            let hope = SYNC_WAIT.saturating_sub(self.store.idle_for());
             if timeout(hope, self.syncs_and_has_its_files()).await == Ok(true) {
                 gridvault_protocol::mark("a busy disk that attests by a sync");
                 return Ok(());
