@@ -388,10 +388,12 @@ fn a_drain_that_the_other_nodes_have_no_room_for_is_refused() {
     assert!(refusal.to_string().contains("no room"), "{refusal}");
     assert!(grid.status().nodes.iter().all(|node| !node.draining));
 
-    (0..6).for_each(|_| grid.add_node());
-    grid.wait_for_map(|map| map.nodes.len() == 19);
+    // With six more, each disk would still have less room than one of the widest slots takes.
+    (0..12).for_each(|_| grid.add_node());
+    grid.wait_for_map(|map| map.nodes.len() == 25);
     grid.settle();
     grid.carry_out(drain);
+    assert!(grid.settle().nodes[0].drained);
 }
 
 #[test]
