@@ -161,6 +161,11 @@ pub trait Files: Send + Sync {
     /// The removal is durable on return. Removing a missing file is not an error.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Like [`Self::remove`] for each of a few files, at about the cost of one. A crash may leave any of them.
+    fn remove_together(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.remove(name))
+    }
+
     fn space(&self) -> io::Result<Space>;
 }
 

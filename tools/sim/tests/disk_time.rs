@@ -115,6 +115,19 @@ fn r13_a_busy_hard_disk_writes_several_pieces_of_a_checkpoint_for_one_seek() {
 }
 
 #[test]
+fn r13_released_files_share_the_syncs_of_their_folder() {
+    let grid = grid_with_garbage();
+    (1..400).step_by(2).for_each(|number| grid.delete(&format!("old{number}")));
+    let counts = || ["a released container", "a sync for removed containers"].map(|it| grid.times_reached(it));
+    let [files_before, syncs_before] = counts();
+    grid.collect();
+    assert_eq!(grid.settle().blocks, 0);
+    let [files, syncs] = counts();
+    let (files, syncs) = (files - files_before, syncs - syncs_before);
+    assert!(files > 100 && syncs < files / 2, "{syncs} syncs for {files} files");
+}
+
+#[test]
 fn r10_a_busy_hard_disk_attests_by_its_syncs_unless_it_has_stopped_answering_reads() {
     let hardware = Hardware { disk_iops: 20, ..Hardware::EXACT_HARD_DISK };
     let mut shape = Shape { nodes: 12, ..Shape::to_scale(hardware) };

@@ -41,6 +41,8 @@ use crate::{
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// So many files share a sync of their folder. Leaders' claims wait meanwhile.
+const REMOVED_TOGETHER: usize = 4;
 
 #[derive(Default)]
 struct Progress {
@@ -219,14 +221,20 @@ impl Sweeper {
         self.note_nearly_released(chain, &files, &releases);
         self.note_damaged(chain, &releases);
 
-        for (index, &(id, slot)) in files.iter().enumerate() {
+        let mut released = Vec::new();
+        for (index, &file) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
-                let file = FileName::Chain(chain, ChainFile::Container(id, slot));
                 let may_go = is_set_aside || !releases.is_empty();
-                invariant!("R11", may_go, "{file} would be deleted though no leader was asked");
-                let _claims = self.claims.lock_for_deletion().await;
-                self.claims.check_unclaimed(map, chain)?;
-                self.store.remove(file).await?;
+                invariant!("R11", may_go, "{file:?} of {chain:?} would be deleted though no leader was asked");
+                released.push(file);
+            }
+        }
+        for some in released.chunks(REMOVED_TOGETHER) {
+            let _claims = self.claims.lock_for_deletion().await;
+            self.claims.check_unclaimed(map, chain)?;
+            let name = |&(id, slot): &(ContainerId, u8)| FileName::Chain(chain, ChainFile::Container(id, slot));
+            self.store.remove_together(some.iter().map(name).collect()).await?;
+            for &(id, slot) in some {
                 self.checks.forget(chain, id, slot);
                 gridvault_protocol::mark("a released container");
             }

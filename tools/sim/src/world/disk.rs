@@ -579,11 +579,21 @@ impl Files for Mounted {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.remove_together(&[name.into()])
+    }
+
+    /// The last go first, since a crash need not keep their order.
+    fn remove_together(&self, names: &[String]) -> io::Result<()> {
         self.charge(1, 0);
-        self.change("remove", name, |state, _| {
-            state.files.remove(name);
-            state.removals += 1;
-            Ok(())
+        if names.iter().any(|name| name.contains("container")) {
+            self.disk.world.mark("a sync for removed containers");
+        }
+        names.iter().rev().try_for_each(|name| {
+            self.change("remove", name, |state, _| {
+                state.files.remove(name);
+                state.removals += 1;
+                Ok(())
+            })
         })
     }
 
