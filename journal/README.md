@@ -438,3 +438,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5665 [The seeks of a checkpoint](5665-the-seeks-of-a-checkpoint.md)
 - 5752 [What grew with the square of the supernodes in a round](5752-what-grew-with-the-square-in-a-round.md)
 - 5753 [Fills go slowly in a crowd](5753-fills-go-slowly-in-a-crowd.md)
+- 5666 [Released files share a sync](5666-released-files-share-a-sync.md)
