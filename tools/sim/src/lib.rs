@@ -45,6 +45,7 @@ mod spares;
 mod starts;
 mod thief;
 mod transcript;
+mod unusual;
 mod user;
 mod wide;
 mod workload;

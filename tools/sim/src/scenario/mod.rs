@@ -156,6 +156,11 @@ impl SimGrid {
         self.with(async |user| Ok(tree.write(user).await))
     }
 
+    /// For so long, a client sends what the API allows and ours never does. It yields the first promise that is broken.
+    pub fn begin_unusual_writes(&self, time: Duration) -> JoinHandle<Check> {
+        self.begin("unusual", |user| crate::unusual::write_for(user, time))
+    }
+
     /// Begins a small backup, which must succeed, and yields how long it took.
     pub fn begin_timed_back_up(&self, name: &str) -> JoinHandle<Duration> {
         let (key, content) = (key(name), self.data(4 << 10));

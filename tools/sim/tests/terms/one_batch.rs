@@ -9,7 +9,7 @@ use gridvault_protocol::{
     frame,
     manifest::{Manifest, Record},
 };
-use gridvault_sim::{Leg, ProcessFault, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{leader::Write, peer::Append};
 
 use crate::{grid, is_offered, leaf, parent_of};
@@ -127,12 +127,14 @@ fn r1_no_parent_outlasts_a_child_whose_kept_copy_has_fragments() {
         grid.hold(Leg::Request, move |_, it: Append| it.fragments.is_some() && it.shard.slot >= peers_with_the_batch);
         let _writing = grid.begin_write_at(&peers[0], blocks.to_vec());
         grid.wait(Duration::from_millis(100));
-        grid.strike(&peers[..1], ProcessFault::Kill);
-        grid.wait_for_map(|map| map.supernodes.values().all(|it| it.term > term));
+        // Any peer that stayed up would testify that the batch was never acknowledged, and have it dropped whole.
+        grid.strike(&peers, ProcessFault::Kill);
         grid.let_go();
+        grid.wait(Duration::from_millis(100));
+        grid.revive(&peers);
+        grid.wait_for_map(|map| map.supernodes.values().all(|it| it.term > term));
         grid.wait(Duration::from_secs(60));
         assert!(!is_offered(&grid, &peers[1], blocks[2].address));
-        grid.revive(&peers[..1]);
         grid.collect();
         assert_eq!(grid.status().lost_blocks, 0);
     }
@@ -145,4 +147,46 @@ fn r1_a_parent_follows_such_a_child_in_a_later_batch() {
     let root = grid.retain("monday", write(&grid, &blocks.each_ref()).unwrap()[2]).unwrap().unwrap();
     grid.assert_reached("a parent that waits for its child's acknowledgement");
     assert_eq!(grid.check_trees(&[root]), [gridvault_client::Wholeness::Whole]);
+}
+
+/// Batches are so slow that writes wait behind the one that ends an epoch.
+fn unusual_writes(seed: u64, epoch_seconds: u64, mut meanwhile: impl FnMut(&SimGrid)) {
+    let mut shape = Shape::default();
+    (shape.settings.epoch_every, shape.settings.checkpoint_after_bytes) = (Duration::from_secs(epoch_seconds), 1 << 20);
+    let grid = SimGrid::new(seed, shape);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Sluggish(100));
+    let writing = grid.begin_unusual_writes(Duration::from_secs(40));
+    while !writing.is_finished() {
+        grid.wait(Duration::from_secs(3));
+        meanwhile(&grid);
+    }
+    assert_eq!(grid.finish(writing), Ok(()), "seed {seed}");
+    grid.calm();
+    // Calls on which the client has hung up may still be under way.
+    grid.wait(Duration::from_secs(30));
+    grid.collect();
+}
+
+#[test]
+fn r1_an_unusual_client_leaves_no_parent_without_its_child_as_epochs_turn() {
+    (0..3).for_each(|seed| unusual_writes(seed, 1, |_| {}));
+}
+
+/// All nodes die when only some have got the last batch. None can then tell that it was never acknowledged.
+#[test]
+fn r1_an_unusual_client_leaves_no_parent_without_its_child_as_nodes_die() {
+    for seed in 0..3 {
+        unusual_writes(seed, 20, |grid| {
+            let reached = 4 + grid.data(1)[0] % 5;
+            grid.hold(Leg::Request, move |_, it: Append| it.fragments.is_some() && it.shard.slot >= reached);
+            grid.wait(Duration::from_secs(1));
+            grid.strike(&grid.nodes(), ProcessFault::Kill);
+            grid.let_go();
+            grid.wait(Duration::from_millis(100));
+            grid.calm();
+            grid.wait_for_status(|status| status.writable);
+            grid.wait(Duration::from_secs(2));
+            grid.inject_disk_fault(&grid.nodes(), DiskFault::Sluggish(100));
+        });
+    }
 }
