@@ -161,6 +161,7 @@ pub async fn forget_if_overcrowded(user: &User, status: Option<Status>) {
         (status.health, status.obstacle) == (Health::Healthy, Some(Obstacle::Nodes))
             && Place::ALL.iter().any(|place| status.overcrowded_supernodes(*place) > 0)
     };
+    let accept_data_loss = status.as_ref().is_some_and(|status| status.unconfirmed_blocks > 0);
     let (nodes, living) = (status.filter(is_asked_to).map(|status| status.nodes), user.grid.nodes());
     for node in nodes.into_iter().flatten().filter(|node| !node.up) {
         if living.contains(&node.name) {
@@ -168,7 +169,7 @@ pub async fn forget_if_overcrowded(user: &User, status: Option<Status>) {
             continue;
         }
         user.grid.world.mark("a dead node that is given up because the others are overcrowded");
-        // Nothing is left on it, but the remains of an interrupted write would have the grid refuse.
-        drop(user.client.execute(AdminCommand::Forget { node: node.name, accept_data_loss: true }).await);
+        // Nothing is left on it, so only the remains of an interrupted write need the flag. A wrong refusal fails the wait.
+        drop(user.client.execute(AdminCommand::Forget { node: node.name, accept_data_loss }).await);
     }
 }

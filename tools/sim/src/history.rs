@@ -58,8 +58,8 @@ pub enum Action {
 #[derive(Clone, Debug, Default)]
 pub struct Change {
     pub retains: bool,
-    /// It bears its machine's uptime, so a version that has overtaken it may have it refused (R2).
-    pub is_ordered: bool,
+    /// Its machine's boot, and the uptime in that. A later version of the same boot may have it refused (R2).
+    pub uptime: Option<(u64, u64)>,
     pub delete: Option<Deletion>,
     pub only_if: Option<Condition>,
     /// The version, unless it is the new one, and when its lock may end. The grid's clocks decide the exact time.
@@ -91,6 +91,7 @@ struct Live {
     /// The earliest and the latest time at which its lock may end.
     lock_ms: (u64, u64),
     held_until_ms: u64,
+    uptime: Option<(u64, u64)>,
 }
 
 impl Live {
@@ -154,6 +155,7 @@ impl Search<'_> {
                 annotation: Bytes::new(),
                 lock_ms,
                 held_until_ms: 0,
+                uptime: change.uptime,
             };
             after.live.insert(after.highest, live);
         }
@@ -212,6 +214,12 @@ impl Model {
             || change.amend.as_ref().is_some_and(is_stale)
     }
 
+    fn has_overtaken(&self, by: &Grant, change: &Change) -> bool {
+        let pairs =
+            self.live.values().filter(|live| live.domain == by.domain).filter_map(|it| it.uptime.zip(change.uptime));
+        pairs.into_iter().any(|((boot, uptime), (own_boot, own_uptime))| boot == own_boot && uptime > own_uptime)
+    }
+
     /// What a change does to the versions that exist, unless it has to be refused.
     fn changed(&self, by: &Grant, change: &Change, latest_ms: u64) -> Option<Self> {
         if self.conflicts(by, change) {
@@ -264,7 +272,7 @@ impl Model {
     fn may_refuse(&self, by: &Grant, change: &Change, why: Refusal) -> bool {
         let extension = change.lock.as_ref().and_then(|(version, end)| Some((self.version(by, (*version)?), end)));
         match why {
-            Refusal::Conflict => self.conflicts(by, change) || (change.is_ordered && self.newest(by).is_some()),
+            Refusal::Conflict => self.conflicts(by, change) || self.has_overtaken(by, change),
             Refusal::LostBlock => true,
             Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
             // An expired lock may still refuse one attempt. The final checks of the run make sure that locks end.
@@ -360,5 +368,13 @@ mod tests {
         assert!(is_linearizable(&[put(0, Some(1), 1), foreign(remove(2, Some(3), 1)), get(4, Some(1))]));
         assert!(!is_linearizable(&[put(0, Some(1), 1), foreign(remove(2, Some(3), 1)), get(4, None)]));
         assert!(!is_linearizable(&[put(0, Some(1), 1), foreign(get(2, Some(1)))]));
+    }
+
+    #[test]
+    fn only_a_later_version_of_the_same_boot_explains_that_a_write_was_overtaken() {
+        let at = |boot, uptime| Change { retains: true, uptime: Some((boot, uptime)), ..Change::default() };
+        let refused = operation(2, Some(3), Action::Refused { change: at(1, 50), why: Refusal::Conflict });
+        let explains = |other| is_linearizable(&[put_as(other, 0, Some(1), 1), refused.clone()]);
+        assert_eq!([at(1, 90), at(1, 10), at(2, 90), Change::default()].map(explains), [true, false, false, false]);
     }
 }

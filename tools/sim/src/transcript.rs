@@ -390,8 +390,9 @@ impl Records {
             let earliest_ms = if self.clocks_are_right() { asked.began_ms } else { 0 };
             let end = |until| asked.locked_until_ms.map_or(lock_end(until, earliest_ms, u64::MAX), |end| end..=end);
             let lock = request.lock().map(|until| (locked_by(request), end(until)));
-            let is_ordered = request.retention().and_then(|it| it.facts.order).is_some_and(|it| it.boot != 0);
-            let change = Change { retains: retain.is_some(), is_ordered, delete, only_if, lock, amend };
+            let order = request.retention().and_then(|it| it.facts.order).filter(|it| it.boot != 0);
+            let uptime = order.map(|it| (it.boot, it.uptime_ms));
+            let change = Change { retains: retain.is_some(), uptime, delete, only_if, lock, amend };
             let action = match asked.ended {
                 Some((_, Err(why))) => Action::Refused { change, why },
                 _ => Action::Write { change, made },

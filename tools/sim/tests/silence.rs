@@ -368,8 +368,11 @@ fn a_node_that_stays_stuck_is_tried_a_few_times_and_then_gets_no_slot_back_to_be
     grid.hold(Leg::Request, move |to, _: Append| to == peer);
     (0..8).for_each(|_| _ = grid.finish(grid.begin_timed_back_up("monday")));
     grid.wait(STUCK);
+    let at_first = terms(&grid);
     (0..12).for_each(|_| grid.wait(10 * STUCK));
     let before = terms(&grid);
+    // Each try takes two terms, and doubles the wait for the next.
+    assert!(before - at_first <= 14, "{at_first} terms, and then {before}");
     grid.wait(50 * STUCK);
     assert!(grid.map().slots().all(|slot| slot.owner != holder) && terms(&grid) == before);
 }

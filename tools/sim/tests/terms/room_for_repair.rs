@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AdminCommand, Health, Obstacle};
 use gridvault_sim::{Shape, SimGrid};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -28,8 +28,15 @@ fn r13_repair_stays_within_a_capacity_that_is_less_than_the_file_system_and_ends
         .max()
         .unwrap();
     assert!(used <= CAPACITY * 31 / 32, "{used} bytes");
-    (0..5).for_each(|_| grid.add_node());
-    grid.wait_for_status(|status| status.health == gridvault_api::Health::Healthy);
+    (0..4).for_each(|_| grid.add_node());
+    // The slots of a grid that was full to the brim may not fit into one node more, but then the status must say so.
+    grid.wait(5 * MINUTE);
+    let status = grid.status();
+    if status.health != Health::Healthy {
+        assert_eq!(status.obstacle, Some(Obstacle::Room));
+        grid.add_node();
+    }
+    grid.wait_until_healthy();
     roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
 }
 

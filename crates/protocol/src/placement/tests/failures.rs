@@ -145,14 +145,19 @@ fn a_full_disk_is_relieved_only_by_one_with_real_room() {
 
 #[test]
 fn r13_a_disk_that_is_half_used_and_yet_nearly_full_relieves_none() {
-    let mut grid = Grid::new(alike(0..16));
-    grid.compressed_bytes = 16 * TB / 2 * 9 / 12;
-    grid.work();
-    // The rest of each disk is kept free for copies of its metadata.
-    grid.up.values_mut().for_each(|report| report.disks[0].limit_bytes = TB * 54 / 100);
-    grid.disk(NodeId(0)).full = true;
-    grid.fail_over();
-    assert_eq!(grid.moved, 0.0);
+    // Below 90% a disk stands in for a full one, and takes only its new writes.
+    for (limit_percent, stands_in) in [(54, false), (60, true)] {
+        let mut grid = Grid::new(alike(0..16));
+        grid.compressed_bytes = 16 * TB / 2 * 9 / 12;
+        grid.work();
+        // The rest of each disk is kept free for copies of its metadata.
+        grid.up.values_mut().for_each(|report| report.disks[0].limit_bytes = TB * limit_percent / 100);
+        let homes = |grid: &Grid| Vec::from_iter(grid.map.slots().map(|slot| slot.home()));
+        let before = homes(&grid);
+        grid.disk(NodeId(0)).full = true;
+        grid.fail_over();
+        assert_eq!((grid.moved > 0.0, homes(&grid)), (stands_in, before));
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn draw(dice: &mut Dice, mut request: RootRequest, live: &[Root]) -> RootRequest
 
 #[test]
 fn r2_no_refused_request_changes_the_state() {
-    let mut refusals = 0;
+    let (mut refusals, mut for_rivals) = (0, 0);
     for seed in 0..500_u64 {
         let mut dice = Dice(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof());
         let mut chain = Chain::new();
@@ -66,13 +66,14 @@ fn r2_no_refused_request_changes_the_state() {
             let Ok((decision, _)) = chain.state.roots.decide(&request, &stamp, chain.state.epoch(), false) else {
                 continue;
             };
-            if decision.answer.reply.is_err() {
+            if let Err(error) = &decision.answer.reply {
                 refusals += 1;
+                for_rivals += u32::from(error.to_string().contains("may be newer"));
                 let is_a_note = |it: &Effect| matches!(it, Effect::Audit(it) if matches!(it.act, Act::Thwarted { .. }));
                 assert!(decision.effects.iter().all(is_a_note), "seed {seed}: {decision:?}");
             }
             chain.append([crate::manifest::Record::Root(decision.into())]);
         }
     }
-    assert!(refusals > 500, "{refusals}");
+    assert!(refusals > 500 && for_rivals > 0, "{refusals}, of which {for_rivals} for the sake of a rival");
 }
