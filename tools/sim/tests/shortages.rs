@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::AdminCommand;
-use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::{leader::Suspect, peer::MarkFailedReads};
 
 const A_MOMENT: Duration = Duration::from_secs(3);
 
@@ -211,5 +212,29 @@ fn r13_backups_are_restored_though_all_file_systems_fill_during_a_batch_and_a_pe
         assert_all_restore(&grid, &backups);
         grid.wait_for_map(|_| !grid.peers().contains(&dead[0]));
         assert_recovers(&grid, &backups);
+    }
+}
+
+#[test]
+fn a_read_that_meets_a_shortage_is_not_taken_for_rot() {
+    for (fault, nodes) in [
+        (DiskFault::NoDescriptors, 1),
+        (DiskFault::OutOfMemory("container"), 1),
+        (DiskFault::OutOfMemory("container"), 4),
+    ] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        let ledger = grid.data(20_000);
+        let leaf = grid.first_leaf(&grid.back_up("monday", &ledger));
+        grid.settle();
+        grid.wait(5 * A_MOMENT);
+        let (peers, version) = (grid.peers(), grid.map().version);
+        grid.hold(Leg::Request, |_, _: Suspect| true);
+        grid.hold(Leg::Request, |_, _: MarkFailedReads| true);
+        grid.inject_disk_fault(&peers[1..=nodes], fault);
+        let read = grid.call(&peers[0], async |gateway| gateway.read(vec![leaf], &|_| Ok(())).await);
+        assert!(read.as_ref().map_or_else(|error| nodes == 4 && error.is_retryable(), |_| nodes == 1), "{read:?}");
+        grid.calm();
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+        assert!(!grid.has_reached("a held request") && grid.map().version == version, "{fault:?} on {nodes}");
     }
 }

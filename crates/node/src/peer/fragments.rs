@@ -28,7 +28,7 @@ use crate::{
     Node,
     budget::Budget,
     local_map::LocalMap,
-    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Store, Volume},
+    store::{ChainFile, FileName, SECTOR_BYTES, Salvaged, Store, Volume, is_resource_exhaustion},
 };
 
 /// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
@@ -69,7 +69,8 @@ fn groups(wanted: &Stretches) -> impl Iterator<Item = (Range<u64>, &[(usize, Ran
 
 /// A fragment that is certainly harmed fails its checksum. One that the disk fails to read for any other reason comes
 /// back empty too, so that its file is looked into, but is listed as unread: it may well be there (R11).
-fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
+/// A shortage of descriptors or memory says nothing of any file, so it fails the whole read.
+fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> io::Result<FragmentsRead> {
     let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
     let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
@@ -107,6 +108,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
                         read.buffer[(range.start - stretch.start) as usize..][..bytes.len()].copy_from_slice(&bytes);
                         Some(place(range.start)..place(range.start + bytes.len() as u64))
                     }
+                    Err(shortage) if is_resource_exhaustion(&shortage) => return Err(shortage),
                     Err(_) => {
                         unread.push(*index as u32);
                         Some(0..0)
@@ -118,7 +120,7 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
     }
     let has_errors = has_errors | add_earlier_copies(volume, &files, &mut places, &mut bytes);
     let has_failed = volume.failure().is_some();
-    FragmentsRead {
+    Ok(FragmentsRead {
         places,
         unread,
         has_errors,
@@ -128,14 +130,14 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         took_ms: 0,
         load: Load::default(),
         bytes: bytes.into(),
-    }
+    })
 }
 
 /// A drive that is spared its bad sectors may have got over them, so a client's read that meets one is made again.
-fn read_spans_for_a_client(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
-    let (was_sparing, read) = (volume.is_sparing(), read_spans(volume, spans, reach));
+fn read_spans_for_a_client(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> io::Result<FragmentsRead> {
+    let (was_sparing, read) = (volume.is_sparing(), read_spans(volume, spans, reach)?);
     if !read.has_errors || !(was_sparing || volume.is_sparing()) {
-        return read;
+        return Ok(read);
     }
     gridvault_protocol::mark("a client's read of sectors that are spared");
     volume.unspared(|| read_spans(volume, spans, reach))
@@ -199,7 +201,8 @@ fn read_again(volume: &Volume, file: FileName, range: &Range<u64>, may_be_sound:
 /// Reads one slot's fragment at each location, without verifying it.
 pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
     let spans: Vec<_> = locations.iter().map(|location| FragmentSpan::of(prefix, slot, location)).collect();
-    read_spans(volume, &spans, Reach::Exact).into_fragments().collect()
+    read_spans(volume, &spans, Reach::Exact)
+        .map_or_else(|_| vec![None; spans.len()], |it| it.into_fragments().collect())
 }
 
 fn total_bytes(spans: &[FragmentSpan]) -> usize {
@@ -259,7 +262,7 @@ impl FragmentReader {
     async fn read(
         &self,
         ReadFragments { spans, reach, .. }: ReadFragments,
-        read_spans: fn(&Volume, &[FragmentSpan], Reach) -> FragmentsRead,
+        read_spans: fn(&Volume, &[FragmentSpan], Reach) -> io::Result<FragmentsRead>,
         period: Option<Period>,
     ) -> Result<FragmentsRead, Fault> {
         if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {
@@ -268,12 +271,16 @@ impl FragmentReader {
         let salvaged = self.salvaged.clone();
         let read = move |volume: &Volume| {
             let read = read_spans(volume, &spans, reach);
-            if let Some(period) = period.filter(|_| read.has_errors && read.unread.is_empty() && !read.has_failed) {
+            if let (Some(period), Ok(read @ FragmentsRead { has_errors: true, has_failed: false, .. })) =
+                (period, &read)
+                && read.unread.is_empty()
+            {
                 salvaged.note(period, &spans, read.clone());
             }
             Ok(read)
         };
-        self.reads.run(read).await
+        let not_now = |shortage| Fault::NotNow(format!("the node cannot read a file just now: {shortage}"));
+        self.reads.run(read).await?.map_err(not_now)
     }
 }
 
