@@ -1,10 +1,12 @@
 //! The grid's health and usage, as `gridvault status --json` prints them. Scripts rely on these names: add fields, but
 //! rename none.
 
+use std::collections::BTreeSet;
+
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Crowding, DEFAULT_DOMAIN, Grant, Level, Program, rfc3339};
+use crate::{Crowding, DEFAULT_DOMAIN, Grant, Level, Program, Serial, rfc3339};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -29,6 +31,10 @@ pub struct Status {
     pub blocks: u64,
     /// Blocks that a backup may need, with too few fragments on the nodes that are up.
     pub lost_blocks: u64,
+    /// Blocks with too few fragments that cost no backup. They can still be read from one copy each, and wait for room to be
+    /// coded anew. Or they are orphans that no backup needs.
+    #[serde(default)]
+    pub weak_blocks: u64,
     /// Lists of leaves that cannot be read. No restore needs one, but its container is neither compacted nor erased.
     #[serde(default)]
     pub lost_lists: u64,
@@ -255,6 +261,9 @@ pub struct CollectionStatus {
     pub audit_failed: bool,
     /// Set while the blocks are kept that an abandoned supernode has left without a root: when that ends.
     pub orphans_kept_until_ms: Option<u64>,
+    /// The tokens whose backups ran during the last `gc --erase`, and may have kept deleted blocks from it.
+    #[serde(default)]
+    pub erasure_kept_by: BTreeSet<Serial>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -282,7 +291,7 @@ pub struct NodeStatus {
     /// The folders whose disks have been found slow to read or to write. Other disks stand in for them where they can.
     /// One stays here until it has been quick for about a minute.
     pub slow_folders: Vec<String>,
-    /// Where its disks keep old files in case of a loss. No erasure touches those.
+    /// Where its disks keep old files in case of a loss, and its disks that the grid does not use. No erasure touches those.
     #[serde(default)]
     pub kept_files: Vec<String>,
     /// The node is up, and may have files that the grid has done with: it has yet to ask, or has been told to wait.
@@ -333,6 +342,9 @@ pub struct SupernodeStatus {
     pub writable: bool,
     /// The fewest fragments that any of its blocks has on live, caught-up nodes.
     pub fragments: u32,
+    /// That is under nine, and leaves out disks that work and have yet to be counted.
+    #[serde(default)]
+    pub fragments_unknown: bool,
     pub blocks: u64,
     pub compressed_bytes: u64,
     /// The supernode still uses containers that it inherited in a split.

@@ -60,6 +60,8 @@ export function advice(status) {
       `${down.length ? 'If that stays so, ' : ''}\`gridvault verify\` names the backups.`,
     status.lost_blocks && status.collection.orphans_kept_until_ms &&
       'If it names none, they are leftovers of lost or deleted backups, which `gridvault gc --free-orphans` frees.',
+    status.weak_blocks && `${count(status.weak_blocks, 'block')} with too few fragments, which can still be read or no backup needs.` +
+      (status.collection.orphans_kept_until_ms ? ' `gridvault gc --free-orphans` frees the latter.' : ''),
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.margin_unknown && status.unconfirmed_blocks &&
       'A write that was interrupted may have been acknowledged, and cannot be read. `gridvault gc` finds out.',
@@ -98,7 +100,8 @@ function showHealth(status) {
     margin(nodes, 'node', tones[nodes]), or(), margin(hosts, 'host'), or(), margin(racks, 'rack'));
   const verdict = status.health === 'unavailable' && !status.cannot_tell ? 'Nothing'
     : (status.cannot_tell || status.margin_unknown) && 'Not known';
-  const fewest = SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
+  const isUncounted = status.supernodes.some(supernode => supernode.fragments_unknown);
+  const fewest = isUncounted ? 0 : SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
   const cell = (_, at) => html('i', { class: at < fewest && (fewest < NEEDED ? 'bad' : at < NEEDED ? 'data' : 'good') });
   document.title = `${word} · Gridvault`;
   byId('health').className = `card ${tone}`;
@@ -118,7 +121,7 @@ function showHealth(status) {
     html('div', {},
       heading('Weakest block'),
       html('div', { class: 'fragments' }, Array.from({ length: SLOTS }, cell)),
-      html('p', { class: 'faint' }, `${fewest} of ${SLOTS} fragments; any ${NEEDED} will do`)));
+      html('p', { class: 'faint' }, isUncounted ? 'Not known' : `${fewest} of ${SLOTS} fragments; any ${NEEDED} will do`)));
 }
 
 function showCapacity(status) {

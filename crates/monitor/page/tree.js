@@ -16,7 +16,7 @@ function tone(supernode) {
 
 const describe = supernode => [
   ['State', [supernode.health, !supernode.writable && 'no writes', supernode.splitting && 'splitting'].filter(Boolean).join(', ')],
-  ['Fragments', `${supernode.fragments} of 12, ${count(supernode.moving_slots, 'slot')} to fill`],
+  ['Fragments', `${supernode.fragments_unknown ? '?' : supernode.fragments} of 12, ${count(supernode.moving_slots, 'slot')} to fill`],
   ['Holds', `${size(supernode.compressed_bytes)} in ${count(supernode.blocks, 'block')}`],
   ['Leader', `${supernode.leader}, term ${supernode.term}`],
   ['Peers', supernode.peers.join(', ')],

@@ -197,6 +197,12 @@ impl Abandonments {
         self.last_sparing_epoch().is_some_and(|last| epoch <= last)
     }
 
+    /// From this epoch on no root needs an orphan, so that it would be killed if it were not kept (R17). Until then a root may
+    /// be uncounted that was written with receipts from before the last round that made orphans.
+    pub fn orphans_unneeded_from(&self) -> Option<Epoch> {
+        self.last_sparing_epoch().map(|last| later(last.next(), RECEIPTS_COUNTED_AFTER))
+    }
+
     fn last_sparing_epoch(&self) -> Option<Epoch> {
         self.gaps().map(|it| later(it.epoch, RECEIPTS_COUNTED_AFTER)).max()
     }

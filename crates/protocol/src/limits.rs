@@ -29,6 +29,9 @@ pub struct Limits {
     pub log_backlog_bytes: u64,
     /// The memory in which a node keeps the lists of all its rounds and checkpoints. The rest of them go to disk.
     pub spill_after_bytes: usize,
+    /// A remounted disk counts once this much of each slot's newest data has been read and verified (R8). If any of
+    /// that sample is corrupt, the whole slot is verified. Otherwise the rest is left to scrubbing.
+    pub sample_bytes: u64,
     /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
     pub hint_from_bytes: u64,
     /// An idle supernode rewrites its new blocks into stripes once they come to this size, which about fills one.
@@ -58,6 +61,7 @@ impl Default for Limits {
             write_back_bytes: 4 << 20,
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
+            sample_bytes: crate::survey::SAMPLE_BYTES,
             hint_from_bytes: 2 << 20,
             stripe_from_bytes: 4 << 20,
             stripe_after: std::time::Duration::from_secs(60),

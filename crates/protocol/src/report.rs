@@ -2,9 +2,9 @@
 //!
 //! The coordinator bases failover and placement on these reports. Everything in them may be stale.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
-use gridvault_api::{FailedFolder, Level, Parity, Program, RegistryFault, Ungoverned, Usage};
+use gridvault_api::{FailedFolder, Level, Parity, Program, RegistryFault, Serial, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ pub struct NodeReport {
     pub failed_folders: Vec<FailedFolder>,
     /// See [`gridvault_api::NodeStatus::slow_folders`].
     pub slow_folders: Vec<String>,
-    /// See [`gridvault_api::NodeStatus::kept_files`].
+    /// What no erasure touches: see [`gridvault_api::NodeStatus::kept_files`] and [`KeptByBackup`].
     pub kept_files: Vec<String>,
     pub leading: Vec<ChainReport>,
     /// Terms that are being handed over, and had broken before that. Only a rescue can end them.
@@ -52,6 +52,29 @@ pub struct NodeReport {
     /// The failed reads that the coordinator is to note in the map (R10).
     pub unnoted: Unnoted,
     pub unswept: Vec<Unswept>,
+}
+
+/// A backup that has kept its receipts, and so perhaps deleted blocks, from an epoch of this [erasure](Map::erasure) to the
+/// next. It is sent as text among [`NodeReport::kept_files`], so that it fails an erasure at any level, and by any release.
+pub struct KeptByBackup {
+    pub token: Serial,
+    pub erasure: Epoch,
+}
+
+impl KeptByBackup {
+    const PREFIX: &str = "the base of a backup by token ";
+    const INFIX: &str = " in erasure ";
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (token, erasure) = text.strip_prefix(Self::PREFIX)?.split_once(Self::INFIX)?;
+        Some(Self { token: Serial(token.parse().ok()?), erasure: Epoch(erasure.parse().ok()?) })
+    }
+}
+
+impl fmt::Display for KeptByBackup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}{}{}", Self::PREFIX, self.token.0, Self::INFIX, self.erasure.0)
+    }
 }
 
 /// Which coordinators' maps a node would accept (R8), and whether it has been told that none can govern it.
@@ -276,8 +299,8 @@ pub struct Survey {
     pub unjoined: Vec<u8>,
     /// Slots whose owners have files that must be verified before they count (R8). The spreads include those files.
     pub unverified: Vec<u8>,
-    /// Previous owners that the spreads include for a file with rot, or for an unverified one on a distrusted disk.
-    /// Also any holder that has been found so since the survey.
+    /// Previous owners that the spreads include for a file that must be verified before it counts (R8).
+    /// Also any holder whose rot has been found since the survey.
     pub doubted: Vec<(u8, Holder)>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
@@ -300,7 +323,7 @@ pub struct Survey {
     pub lost_lists: u64,
     /// Blocks that have enough fragments only with those on failed disks. These set `loss_suspected` too.
     pub endangered_blocks: u64,
-    /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.
+    /// Those of the lost blocks that may only be cut off from this leader, or that are [harmless](PossibleLoss::harmless).
     pub possible_losses: Vec<PossibleLoss>,
     /// Blocks of a term's last batch that have been checked, and cannot be read. These set `loss_suspected` too.
     pub unconfirmed_blocks: u64,
@@ -365,6 +388,21 @@ pub struct PossibleLoss {
     pub blocks: u64,
     pub slots_needed: usize,
     pub unheard: Vec<(u8, Holder)>,
+}
+
+impl PossibleLoss {
+    /// More slots than could ever be alive, so a release that does not know this meaning takes the blocks for lost.
+    const HARMLESS: usize = 255;
+
+    /// Blocks that cost no backup as long as these holders can be read: they are readable though their stripe is broken,
+    /// or no root needs them. Only the status tells them apart, and all else treats them as lost.
+    pub(crate) fn harmless(blocks: u64, while_alive: Vec<(u8, Holder)>) -> Self {
+        Self { blocks, slots_needed: Self::HARMLESS, unheard: while_alive }
+    }
+
+    pub(crate) fn is_harmless(&self, is_alive: impl Fn(Holder) -> bool) -> bool {
+        self.slots_needed == Self::HARMLESS && self.unheard.iter().all(|(_, holder)| is_alive(*holder))
+    }
 }
 
 /// For each slot, the disk that holds a container's fragments, or `None` if no disk in reach does.

@@ -29,8 +29,7 @@ pub fn fragments_to_verify(state: &State, files: &BTreeMap<ContainerId, Held>) -
     for (address, Entry { location, .. }) in state.index.range(..) {
         if location.payload.fragments_needed() > 0 {
             let held = files.get(&location.container).filter(|held| held.length >= location.end())?;
-            let is_unproven =
-                held.checked.is_none() && (held.has_side_files || Some(location.container) > beyond_sample);
+            let is_unproven = held.is_unproven(Some(location.container) > beyond_sample);
             unproven.extend((is_unproven || state.index.damage(&address).is_some()).then_some(location));
         }
     }

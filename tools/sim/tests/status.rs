@@ -541,3 +541,19 @@ fn backups_go_on_without_as_many_nodes_as_the_status_says_and_with_no_fewer() {
         assert_eq!(grid.status().write_margin.nodes, 0, "{nodes} nodes");
     }
 }
+
+#[test]
+fn fragments_that_nobody_has_counted_are_unknown_and_those_of_dead_nodes_are_not() {
+    let grid = SimGrid::new(1, Shape { nodes: 12, ..Shape::default() });
+    grid.back_up("monday", &grid.data(5_000));
+    let (peers, counted) =
+        (grid.peers(), |status: Status| (status.supernodes[0].fragments, status.supernodes[0].fragments_unknown));
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.strike(&peers[8..], ProcessFault::Kill);
+    assert_eq!(counted(grid.status()), (8, false));
+    grid.strike(&peers[..8], ProcessFault::Kill);
+    grid.revive(&peers[..8]);
+    assert_eq!(counted(grid.status()), (0, true));
+    grid.calm();
+    assert_eq!(counted(grid.settle()), (12, false));
+}

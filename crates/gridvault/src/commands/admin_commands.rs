@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{AdminCommand, AdminReply, Deletion, ForgetCost, Health, Key, NodeStatus, Planned, Root, Status};
+use gridvault_api::{
+    AdminCommand, AdminReply, Deletion, ForgetCost, Health, Issued, Key, NodeStatus, Planned, Root, Serial, Status,
+};
 use gridvault_client::Client;
 use gridvault_protocol::SLOTS;
 
@@ -61,8 +63,11 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
     let command = if erase { AdminCommand::Erase { audit } } else { AdminCommand::Collect { audit } };
     let admin_reply = client.execute(command).await.context("cannot start garbage collection")?;
     let spinner = console::spinner();
+    let mut backups = BTreeSet::new();
     let waiting = client.wait_unless(&admin_reply, |status| {
         let Status { epoch, collection, .. } = status;
+        // A gateway that restarts forgets them. Before the first new epoch, one with an old map may tell of an earlier erasure.
+        backups.extend(collection.erasure_kept_by.iter().copied().filter(|_| *epoch > before.epoch));
         let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
         spinner.set_message(format!("collecting garbage: round {epoch}, {waiting} waiting to be freed"));
         collection.audit_failed && matches!(admin_reply, AdminReply::Collected { epoch: last } if *epoch > last)
@@ -77,7 +82,7 @@ pub async fn gc(grid: &GridArgs, args: GcArgs) -> anyhow::Result<()> {
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
     note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
-    if erase { finish_erasing(&scope, &admin_reply, suspects, uploads).await } else { Ok(()) }
+    if erase { finish_erasing(&scope, &admin_reply, suspects, uploads, backups).await } else { Ok(()) }
 }
 
 /// An unfinished backup keeps the blocks that it shares with a deleted version.
@@ -120,6 +125,7 @@ async fn finish_erasing(
     collected: &AdminReply,
     suspects: Vec<Root>,
     uploads: Vec<Key>,
+    mut backups: BTreeSet<Serial>,
 ) -> anyhow::Result<()> {
     let lacks_a_disk = |node: &NodeStatus| !node.up || node.failed_disks > 0;
     let (began, patience) = (Instant::now(), SWEEP_TAKES.min(scope.client.options().timeout / 2));
@@ -132,7 +138,7 @@ async fn finish_erasing(
     };
     let status = scope.client.wait_until(collected, is_over).await.context("the erasure has not finished")?;
     ensure!(
-        status.lost_blocks + status.doubtful_blocks == 0,
+        status.lost_blocks + status.doubtful_blocks + status.weak_blocks == 0,
         "containers with blocks that cannot be read were left as they are; see `gridvault verify`, then erase again"
     );
     if status.lost_lists > 0 {
@@ -147,6 +153,8 @@ async fn finish_erasing(
     }
     let upload = |object| format!("an open S3 upload of {} was not erased; abort or complete it", shown(object));
     let mut left = Vec::from_iter(uploads.iter().map(upload));
+    backups.extend(&status.collection.erasure_kept_by);
+    left.extend(name_backups(&scope.client, backups).await.context("cannot name the backups that were running")?);
     for node @ NodeStatus { name, failed_folders, kept_files, .. } in &status.nodes {
         left.extend(lacks_a_disk(node).then(|| format!("{name} is down or has a failed disk, which was not erased")));
         let may_keep_files = || format!("{name} may keep old files until the grid is healthy, and was not erased");
@@ -162,6 +170,18 @@ async fn finish_erasing(
     ensure!(failures.is_empty(), "all else is erased, but {}", failures.join("; and "));
     note(format_args!("Erased all bytes that no version shows."));
     Ok(())
+}
+
+/// A running backup keeps the whole of its base, even if that version has been deleted.
+async fn name_backups(client: &Client, tokens: BTreeSet<Serial>) -> anyhow::Result<Vec<String>> {
+    let issued = if tokens.is_empty() { Vec::new() } else { client.tokens().await? };
+    let name = |token: Serial| match issued.iter().find(|it| it.grant.serial == token) {
+        Some(Issued { grant, domain: Some(domain), .. }) => format!("{} (domain {domain})", grant.name),
+        Some(Issued { grant, .. }) => grant.name.clone(),
+        None => format!("#{}", token.0),
+    };
+    let what = "was running, and kept any deleted version that it builds on; erase again once it has ended";
+    Ok(tokens.into_iter().map(|token| format!("a backup by the token {} {what}", name(token))).collect())
 }
 
 /// `verify` calls these versions whole, so nothing else tells the operator which they are.
@@ -304,7 +324,7 @@ impl NodeAdmin {
 /// R20: while any block cannot be read, `node forget` refuses every node, since it cannot ask one that is stopped.
 fn after_a_drain(status: &Status, name: &str) -> String {
     let forget = format!("run `gridvault node forget {name}`");
-    if status.lost_blocks + status.doubtful_blocks > 0 {
+    if status.lost_blocks + status.doubtful_blocks + status.weak_blocks > 0 {
         format!(
             "It can be stopped, but keep its disks while blocks are lost. Heal or remove the backups that `gridvault \
              verify` names, and only then {forget}."

@@ -209,6 +209,13 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     if status.doubtful_blocks > 0 {
         rows.insert(1, ("In doubt", format!("{} cannot be checked", count(status.doubtful_blocks as usize, "block"))));
     }
+    if status.weak_blocks > 0 {
+        let blocks = count(status.weak_blocks as usize, "block");
+        rows.insert(
+            1,
+            ("Weak", format!("{blocks} with too few fragments, which can still be read or no backup needs")),
+        );
+    }
     if status.lost_blocks > 0 {
         rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
     }
@@ -254,7 +261,7 @@ fn delay(status: &Status) -> Option<String> {
 /// Whether the nodes that are down leave eight fragments: too few to go on with, but enough for data that is coded 8+4.
 fn is_four_down(status: &Status) -> bool {
     status.obstacle == Some(Obstacle::Fragments)
-        && status.lost_blocks == 0
+        && status.lost_blocks + status.weak_blocks == 0
         && status.supernodes.iter().map(|supernode| supernode.fragments).min() == Some(8)
         && status.nodes.iter().any(|node| !node.up && !node.drained)
 }
@@ -328,7 +335,7 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
     vec![
         format!("{}*", supernode.prefix),
         format!("{}{}", health(supernode.health), if supernode.writable { "" } else { ", no writes" }),
-        supernode.fragments.to_string(),
+        if supernode.fragments_unknown { "?".into() } else { supernode.fragments.to_string() },
         supernode.moving_slots.to_string(),
         supernode.blocks.to_string(),
         size(supernode.compressed_bytes),

@@ -122,13 +122,20 @@ pub(super) fn notices(status: &Status) -> impl Iterator<Item = String> {
     name_the_stopped(status).into_iter().chain(lacks_blocks).chain(orphans).chain(lost_orphans(status))
 }
 
-/// Only a walk of every backup shows that none needs a lost block, so the status cannot tell an orphan's from a backup's.
 pub(super) fn lost_orphans(status: &Status) -> Option<String> {
-    (status.lost_blocks > 0 && status.collection.orphans_kept_until_ms.is_some()).then(|| {
-        "Once `gridvault verify` names no backup, the lost blocks are only leftovers, such as those of an abandoned \
-         supernode's keys. The status stays unavailable until `gridvault gc --free-orphans` frees them."
-            .into()
-    })
+    let advice = match status.collection.orphans_kept_until_ms? {
+        // It takes some rounds of garbage collection to show that no backup has taken an orphan up.
+        _ if status.lost_blocks > 0 => {
+            "Once `gridvault verify` names no backup, the lost blocks are only leftovers, such as those of an abandoned \
+             supernode's keys. The status stays unavailable until `gridvault gc` has found that no backup needs them."
+        }
+        _ if status.weak_blocks > 0 => {
+            "Leftovers of lost or deleted backups may lack fragments. The status then stays degraded until `gridvault gc \
+             --free-orphans` frees them."
+        }
+        _ => return None,
+    };
+    Some(advice.into())
 }
 
 fn name_the_stopped(status: &Status) -> Option<String> {

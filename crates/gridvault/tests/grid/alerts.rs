@@ -29,7 +29,7 @@ fn assert_fire(prometheus: &Prometheus, names: &str) {
 }
 
 /// A process that ends with the test.
-struct Running(Child);
+pub struct Running(pub Child);
 
 fn follow(first: &Grid) -> (Running, String) {
     let follow = "sync --to second.toml --follow --every 1s --monitor-listen 127.0.0.1:0";

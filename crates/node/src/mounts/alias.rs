@@ -24,7 +24,7 @@ impl Node {
     pub(super) async fn offer_whenever_needed(&self, disk: &Peer) {
         loop {
             self.map.wait_until(|map| map.loss_suspected && self.own_holder(map, disk.store.id).is_none()).await;
-            if self.gateway().status().await.is_ok_and(|status| status.lost_blocks > 0)
+            if self.gateway().status().await.is_ok_and(|status| status.lost_blocks + status.weak_blocks > 0)
                 && let Ok(true) = disk.store.run(|volume| Ok(volume.answers_reads())).await
             {
                 let alias = Peer::mount(self, Recovered::alias_of(self, disk)).await;

@@ -53,7 +53,7 @@ use crate::{
     gather::{BlockReader, Purpose},
     local_map::LocalMap,
     rpc::Rpc,
-    store::{FileName, Reservation, Salvaged, Store, Volume},
+    store::{Edit, FileName, Reservation, Salvaged, Store, Volume},
 };
 
 /// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
@@ -361,7 +361,7 @@ impl Filler {
             }
             match image.missing[..] {
                 [] => self.checks.note(&shard, container, pass),
-                _ if lacks_undamaged => self.checks.note_rot(&shard, container),
+                _ if lacks_undamaged => self.note_rot(&shard, container, file).await,
                 _ => self.checks.note_good_but_for_damaged(&shard, container, pass),
             }
             return Ok(Filled { was_rotten: lacks_undamaged, ..Filled::default() });
@@ -385,7 +385,7 @@ impl Filler {
                 tracing::warn!(?chain, ?container, disk, "mending rotten fragments");
                 gridvault_protocol::mark("a rotten fragment");
             }
-            self.checks.note_rot(&shard, container);
+            self.note_rot(&shard, container, file).await;
         }
 
         let mut unreadable = Vec::new();
@@ -448,8 +448,8 @@ impl Filler {
                     let new = NewFile { bytes: image.bytes, extent, read_back, keep };
                     self.install(&shard, container, new, share, urgency).await?;
                 }
-                if is_whole {
-                    for file in self.store.volume.side_files(own_file(&shard, container)) {
+                for file in self.store.volume.side_files(own_file(&shard, container)) {
+                    if is_whole || self.store.volume.length(file) == Some(0) {
                         self.store.remove(file).await?;
                     }
                 }
@@ -486,6 +486,19 @@ impl Filler {
             consulted,
             taken_over,
         })
+    }
+
+    /// Mending may wait for room or for the budget. So the `file` gets an empty side file, with which no later mount counts
+    /// it before it has verified it (R8). The mark goes once the rot is mended.
+    async fn note_rot(&self, shard: &Shard, container: ContainerId, file: Option<FileName>) {
+        self.checks.note_rot(shard, container);
+        if let Some(file) = file.filter(|file| self.store.volume.side_files(*file).is_empty())
+            && let Ok(_reservation) = self.store.reserve_for_log_commit(1, true)
+        {
+            // A disk that can take no mark is failing, or has thousands. One that proves true has the whole slot verified.
+            let name = self.store.volume.next_side_file(file);
+            drop(self.store.commit(vec![Edit::SetLength { name, length: 0 }]).await);
+        }
     }
 
     pub async fn distrust_after_failed_read(&self, shard: &Shard, containers: &[ContainerId]) {

@@ -83,8 +83,10 @@ impl InventoryReader {
                     let Known { checked, has_holes, has_rot, awaits_room } =
                         known.get(&id).copied().unwrap_or_default();
                     let is_kept_for_others = self.sweeper.keeps_for_others(FileName::Chain(chain, file), shard.prefix);
-                    let has_side_files =
-                        !marks.is_empty() && !self.store.volume.side_files(FileName::Chain(chain, file)).is_empty();
+                    let (has_side_files, has_mark_of_rot) = match marks {
+                        [] => (false, false),
+                        _ => self.kinds_of_side_files(FileName::Chain(chain, file)),
+                    };
                     let held = Held {
                         length,
                         parity_four: 0,
@@ -95,7 +97,7 @@ impl InventoryReader {
                         has_holes,
                         has_gap: false,
                         has_side_files,
-                        has_rot,
+                        has_rot: has_rot || (has_mark_of_rot && checked.is_none()),
                         awaits_room,
                     };
                     inventory.containers.entry(id).or_insert_with(|| match marks {
@@ -114,6 +116,14 @@ impl InventoryReader {
             inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
         }
         Ok(inventory)
+    }
+
+    /// Whether the file has one with fragments, and whether it has an empty one, which marks rot.
+    fn kinds_of_side_files(&self, file: FileName) -> (bool, bool) {
+        let volume = &self.store.volume;
+        let (empty, others): (Vec<_>, _) =
+            volume.side_files(file).into_iter().partition(|it| volume.length(*it) == Some(0));
+        (!others.is_empty(), !empty.is_empty())
     }
 
     async fn disk_state(&self) -> DiskState {

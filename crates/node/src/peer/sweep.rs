@@ -159,6 +159,21 @@ impl Sweeper {
         if self.store.volume.failure().is_some() { Vec::new() } else { self.unswept.lock().clone() }
     }
 
+    /// `None` while an operator has given the disk up, or while another node uses a copy of it. It then deletes nothing.
+    fn holder_in(&self, map: &Map) -> Option<Holder> {
+        let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.node_name);
+        map.holder_of(self.store.id).filter(is_here)
+    }
+
+    /// See [`gridvault_api::NodeStatus::kept_files`].
+    pub fn kept_files(&self) -> Vec<String> {
+        let is_unused = self.map.current().is_ok_and(|map| self.holder_in(&map).is_none());
+        match is_unused && !self.store.is_alias && !self.store.volume.chains().is_empty() {
+            true => vec![self.store.disk.label()],
+            false => self.store.kept_files(),
+        }
+    }
+
     pub(super) async fn run(self: Arc<Self>) {
         let (mut swept, mut flushed_for) = (BTreeMap::<Prefix, Swept>::new(), Epoch::default());
         while self.store.volume.failure().is_none() {
@@ -172,9 +187,7 @@ impl Sweeper {
             swept.retain(|chain, it| {
                 it.holds_under(&map, *chain) && !scheduled.iter().any(|prefix| prefix.overlaps(*chain))
             });
-            // A disk deletes nothing while an operator has given it up, or while another node uses a copy of it.
-            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.node_name);
-            let holder = map.holder_of(self.store.id).filter(is_here);
+            let holder = self.holder_in(&map);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
             *self.unswept.lock() = files_under(&self.store, &due);

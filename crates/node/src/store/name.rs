@@ -45,7 +45,7 @@ pub enum ChainFile {
     /// An empty file, which says that the container's file may lack fragments from this offset on.
     Gap(ContainerId, u8, u32),
     /// An earlier file of the container, with a serial number. It may have fragments that could not be read when it was
-    /// replaced, and that the new file lacks.
+    /// replaced, and that the new file lacks. An empty one says that the container's file has rot.
     Unread(ContainerId, u8, u32),
     /// An empty file, which says that the container is in quarantine.
     Quarantine(ContainerId, u8),

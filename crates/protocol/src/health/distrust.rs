@@ -45,7 +45,9 @@ pub(super) fn doubted_previous_owners(
     holdings: &[Holdings; SLOTS],
 ) -> Vec<(u8, Holder)> {
     let is_previous = |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].owner != *holder;
-    doubted_holders(findings, holdings).into_iter().filter(is_previous).collect()
+    let mut doubted = doubted_holders(findings, holdings);
+    doubted.extend(findings.iter().flat_map(|finding| finding.unproven_previous_owners(holdings)).map(|(it, _)| it));
+    doubted.into_iter().filter(is_previous).collect()
 }
 
 /// A disk learns of its rot only by verifying the file, and repair asks only owners. So in each term, previous owners are

@@ -27,7 +27,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_block::{Address, Domain};
+use gridvault_block::{Address, Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
 use self::{damaged::Damaged, quarantine::Quarantines, strays::Strays};
@@ -46,8 +46,8 @@ use crate::{
     report::{Spread, Survey},
     state::{Damage, Entry, Offer, State},
     survey::{
-        Finding, Holdings, Limit, Possession, possible_holders_to_recall, summarize, superseded, unconfirmed_spreads,
-        wider_spreads,
+        Finding, Holdings, Limit, Possession, harmless_losses, possible_holders_to_recall, summarize, superseded,
+        unconfirmed_spreads, wider_spreads,
     },
 };
 
@@ -213,6 +213,8 @@ pub struct SupernodeHealth {
     /// See [`FailedReads::newest`] and [`Event::InventoryDated`].
     newest_note: Option<u64>,
     inventory_version: u64,
+    /// See [`crate::abandonment::Abandonments::orphans_unneeded_from`].
+    orphans_unneeded_from: Option<Epoch>,
     suspects: BTreeSet<File>,
     damaged: Damaged,
     /// `None` until the leader has read the unconfirmed blocks, or some read or repair has failed. A failure is final. No
@@ -236,6 +238,7 @@ impl SupernodeHealth {
             previous_owners,
             newest_note,
             inventory_version,
+            orphans_unneeded_from: None,
             suspects,
             damaged,
             is_last_batch_readable: None,
@@ -258,6 +261,7 @@ impl SupernodeHealth {
             Event::LastBatchRead => _ = self.is_last_batch_readable.get_or_insert(true),
             Event::Map(map) => {
                 self.newest_note = FailedReads::newest(map);
+                self.orphans_unneeded_from = map.abandonments.orphans_unneeded_from();
                 return self.quarantines.follow(map.failed_reads.of(self.supernode.prefix));
             }
             Event::InventoryDated(version) => self.inventory_version = version,
@@ -522,6 +526,8 @@ impl SupernodeHealth {
             && state.index.damaged().any(|(_, _, entry)| !is_cut_short(entry.location.container));
         survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
         if survey.lost_blocks > 0 {
+            let orphans_are_unneeded = self.orphans_unneeded_from.is_some_and(|epoch| state.epoch() >= epoch);
+            survey.possible_losses.extend(harmless_losses(surveyed, orphans_are_unneeded));
             survey.superseded = superseded(state, supernode, holdings, findings, self.damaged.copied());
         }
         survey

@@ -10,7 +10,7 @@ use crate::{
     placement::{form, tests::alike},
     prefix::Prefix,
     state::tests::{Chain, FRAGMENT, address, at, container, leaf},
-    survey::{Held, Inventory, compare, compare_blocks},
+    survey::{Held, Inventory, SAMPLE_BYTES, compare, compare_blocks},
 };
 
 /// Has one supernode.
@@ -28,7 +28,7 @@ fn two_blocks(short: usize) -> (State, SupernodeHealth) {
         let owner = Inventory { containers: [(id, held)].into(), ..Inventory::empty(Mount(0)) };
         Holdings { owner: Some(owner), ..Holdings::default() }
     });
-    let mut findings = compare(&chain.state, supernode, &holdings);
+    let mut findings = compare(&chain.state, supernode, &holdings, SAMPLE_BYTES);
     compare_blocks(&chain.state, supernode, &holdings, &mut findings);
     let mut health = SupernodeHealth::new(supernode.clone());
     health.handle(Event::Inventory(&findings, &holdings), Duration::ZERO);
@@ -67,7 +67,7 @@ fn r6_a_ninth_file_that_has_only_the_blocks_with_three_parities_is_relied_on() {
         let mut chain = Chain::new();
         chain.append((0..count).zip(blocks).map(|(number, location)| leaf(number, location)));
         let (state, mut health) = (&chain.state, SupernodeHealth::new(supernode.clone()));
-        let findings = &mut compare(state, supernode, holdings);
+        let findings = &mut compare(state, supernode, holdings, SAMPLE_BYTES);
         compare_blocks(state, supernode, holdings, findings);
         health.handle(Event::Inventory(findings, holdings), Duration::ZERO);
         assert_eq!(sound_blocks(&health, state), [true; 2]);

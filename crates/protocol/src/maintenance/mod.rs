@@ -218,6 +218,7 @@ impl TaskPlanner<'_> {
         if self.busy && self.any_nearly_full() {
             repairs.splice(..0, rewrites.drain(..rewrites.len().min(REWRITES_AHEAD)));
         }
+        repairs.splice(..0, self.checks_of_returned_disks());
         let reexaminations = self.reexaminations(writable).filter(|_| self.reexamine).collect();
         // Commits wait for unconfirmed blocks, and repairs can take hours. Those without data are in no spread.
         let mut damaged = self.state.index.damaged();

@@ -58,7 +58,7 @@ impl TaskPlanner<'_> {
                 let previous_owners = &self.holdings[usize::from(slot)].previous_owners;
                 let is_distrusted = previous_owners.iter().any(|(it, disk)| *it == holder && disk.is_distrusted);
                 let urgency = if is_distrusted { Urgency::Normal } else { urgency };
-                if !held.has_rot {
+                if !held.is_unproven(finding.sampled) {
                     tasks.push((rank, MaintenanceTask::CheckPreviousOwner { container, slot, holder, urgency }));
                 }
             }
@@ -71,6 +71,20 @@ impl TaskPlanner<'_> {
         tasks.splice(..0, logs.map(|(slot, checked)| (Some(checked), MaintenanceTask::CheckLog(slot))));
         tasks.sort_by_key(|(rank, _)| *rank);
         (tasks.into_iter().map(|(_, task)| task).collect(), progress)
+    }
+
+    /// R8: the margin waits for these, as for an owner's. A file with rot is repaired instead.
+    pub(super) fn checks_of_returned_disks(&self) -> impl Iterator<Item = MaintenanceTask> {
+        self.repairable().flat_map(|finding| {
+            let unread = finding.unproven_previous_owners(self.holdings).filter(|(_, held)| !held.has_rot);
+            let (container, urgency) = (finding.id, Urgency::Normal);
+            unread.map(move |((slot, holder), _)| MaintenanceTask::CheckPreviousOwner {
+                container,
+                slot,
+                holder,
+                urgency,
+            })
+        })
     }
 
     /// Counts the logs that are unread, and all that the silent owners should have. A pass does without an owner only if

@@ -3,7 +3,7 @@ use crate::{
     manifest::Record,
     map::{DiskId, Holder, Mount, NodeId, Slot},
     state::tests::{Chain, FRAGMENT, at, container, leaf},
-    survey::{Held, compare},
+    survey::{Held, SAMPLE_BYTES, compare},
 };
 
 /// Plans tasks for a supernode with one full container for each item of `fragments`, which says how many owners hold
@@ -34,7 +34,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         state: &state,
         supernode: &supernode,
         holdings: &holdings,
-        findings: &compare(&state, &supernode, &holdings),
+        findings: &compare(&state, &supernode, &holdings, SAMPLE_BYTES),
         unconfirmed: &[],
         settings: &Settings { container_bytes: 2 * u64::from(FRAGMENT) * QUORUM as u64, ..Settings::default() },
         scrub: &Scrub::default(),
@@ -129,7 +129,7 @@ fn r13_a_full_owner_is_given_no_ordinary_repair_but_that_of_a_file_with_a_gap() 
             let owner = holdings[5].owner.as_mut().unwrap();
             owner.spare_bytes = 0;
             owner.containers.insert(container, Held { length: FRAGMENT, has_gap, ..Held::default() });
-            let findings = compare(planner.state, planner.supernode, &holdings);
+            let findings = compare(planner.state, planner.supernode, &holdings, SAMPLE_BYTES);
             let tasks = TaskPlanner { holdings: &holdings, findings: &findings, ..*planner }.tasks();
             let fill = MaintenanceTask::Fill { container, slots: vec![5], urgency: Urgency::Normal, up_to: None };
             assert_eq!(tasks.list, Vec::from_iter(has_gap.then_some(fill)));

@@ -112,6 +112,12 @@ impl Entry {
         self.round_result.unwrap_or(self.ref_count)
     }
 
+    /// Whether the block is an orphan that no backup has taken up since. One that does so touches it, and the next round
+    /// counts it.
+    pub fn is_an_orphan(&self) -> bool {
+        self.ref_count == RefCount::ORPHAN && self.next_ref_count() == RefCount::ORPHAN && !self.touched.lately()
+    }
+
     pub(super) fn needs_mark(&self) -> bool {
         self.touched != Touches::default() || self.round_result.is_some() || self.ref_count.condemned.is_some()
     }

@@ -18,15 +18,15 @@ use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Statu
 pub use self::bulletin::{Bulletin, Outage};
 use self::{
     forecast::forecast,
-    safety::{doubtful_blocks, health, lost_blocks, margins},
+    safety::{doubtful_blocks, health, lost_blocks, margins, weak_blocks},
 };
 use crate::{
     QUORUM, SLOTS,
     clock::ClockReading,
     detector::timeouts::STALLED,
-    map::{Holder, Map, Membership, NodeId, Supernode},
+    map::{Holder, Map, Membership, NodeId, Slot, Supernode},
     placement::{HealthView, SlotState, plan, stopped_supernode},
-    report::{Condition, Contents, DiskReport, NodeReport, Survey},
+    report::{Condition, Contents, DiskReport, KeptByBackup, NodeReport, Survey},
 };
 
 /// A disk that hangs stays a peer if no other can stand in for it. A shorter stall may be a busy machine's.
@@ -68,6 +68,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
     let (margins, writable) =
         (margins(map, &health_view, &reports), supernodes.iter().all(|supernode| supernode.writable));
     let coordinator = coordinator(&reports).filter(|_| ungoverned.is_none());
+    let kept_by_backups = reports.values().flat_map(|it| &it.kept_files).filter_map(|it| KeptByBackup::parse(it));
     let mut status = Status {
         health,
         cannot_tell: false,
@@ -80,6 +81,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
+        weak_blocks: total(surveys().flatten().map(|survey| weak_blocks(survey, &health_view))),
         lost_lists: total(surveys().flatten().map(|survey| survey.lost_lists)),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
@@ -110,6 +112,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
             audited: map.collection.audited,
             audit_failed: map.collection.audit_failed,
             orphans_kept_until_ms: map.abandonments.orphans_kept_until_ms(),
+            erasure_kept_by: kept_by_backups.filter(|it| it.erasure >= map.erasure).map(|it| it.token).collect(),
         },
         scrubbed: surveys().map(|survey| Some(survey?.scrubbed)).min().flatten().unwrap_or_default(),
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
@@ -189,7 +192,13 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         SlotState::Moving | SlotState::Short => true,
         SlotState::Unknown => health_view.survey(supernode).is_some(),
     };
-    let contents = contents(supernode, health_view);
+    let (contents, fragments) = (contents(supernode, health_view), health_view.known_fragments(supernode));
+    let is_uncounted = |(index, slot): (u8, &Slot)| {
+        let is_verified = |survey: &Survey| !survey.unverified.contains(&index);
+        let is_counted =
+            health_view.serves(slot) && health_view.survey(supernode).map_or(!health_view.is_behind(slot), is_verified);
+        !is_counted && slot.holders().any(|holder| health_view.may_be_read(holder))
+    };
     SupernodeStatus {
         prefix: supernode.prefix.to_string(),
         term: supernode.term.0,
@@ -200,7 +209,8 @@ fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) 
         writable: serving
             && health_view.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
             && slots.iter().all(|slot| health_view.disk(slot.owner).is_some_and(takes_writes)),
-        fragments: health_view.known_fragments(supernode) as u32,
+        fragments: fragments as u32,
+        fragments_unknown: fragments < QUORUM && (0..).zip(slots).any(is_uncounted),
         blocks: contents.blocks,
         compressed_bytes: contents.compressed_bytes,
         splitting: health_view.is_splitting(supernode),
@@ -233,6 +243,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
         let disks = report.map_or(&[][..], |report| &report.disks);
         let missing = member.disks.keys().filter(|id| disks.iter().all(|disk| disk.id != **id));
         let missing = if health_view.is_up(node) { missing.count() } else { 0 };
+        let kept_files = report.into_iter().flat_map(|report| &report.kept_files);
         NodeStatus {
             name: member.info.name.clone(),
             up: report.is_some(),
@@ -255,7 +266,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             slow_folders: report.map(|report| report.slow_folders.clone()).unwrap_or_default(),
             program: report.map(|report| report.program.clone()),
             sweep_due: report.is_some_and(|report| !is_swept(map, report)),
-            kept_files: report.map(|report| report.kept_files.clone()).unwrap_or_default(),
+            kept_files: kept_files.filter(|it| KeptByBackup::parse(it).is_none()).cloned().collect(),
             failed_folders: report.map(|report| report.failed_folders.clone()).unwrap_or_default(),
         }
     });

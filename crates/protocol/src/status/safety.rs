@@ -50,8 +50,17 @@ pub fn doubtful_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
     total(survey.possible_losses.iter().filter(stands).map(|doubt| doubt.blocks))
 }
 
+pub fn weak_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
+    let harmless = survey.possible_losses.iter().filter(|loss| loss.is_harmless(|it| health_view.may_be_read(it)));
+    // They may be the doubtful ones.
+    total(harmless.map(|loss| loss.blocks)).saturating_sub(doubtful_blocks(survey, health_view))
+}
+
 pub fn lost_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
-    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, health_view))
+    survey
+        .lost_blocks
+        .saturating_sub(doubtful_blocks(survey, health_view))
+        .saturating_sub(weak_blocks(survey, health_view))
 }
 
 fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<usize> {

@@ -104,7 +104,7 @@ pub fn examine(state: &State) {
     );
     state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, &address));
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());
-    survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings));
+    survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings, 128 << 20));
 
     let mut round = Round::new(Workspace::default());
     for phase in [Phase::Up, Phase::Down, Phase::Audit] {

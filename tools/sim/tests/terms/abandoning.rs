@@ -177,6 +177,30 @@ fn r22_collection_resumes_while_blocks_are_missing_and_orphans_stay_for_thirty_d
 }
 
 #[test]
+fn r22_lost_orphans_leave_the_grid_degraded_and_not_unavailable() {
+    for is_recorded in [false, true] {
+        let grid = two_supernodes(7);
+        (0..16).for_each(|day| drop(back_up(&grid, &format!("gone{day}-"), true)));
+        abandon(&grid, &lose(&grid, 6));
+        grid.carry_out(AdminCommand::Scrub);
+        grid.wait(4 * A_WHILE);
+        let others =
+            grid.status().supernodes.into_iter().max_by_key(|it| it.compressed_bytes).unwrap().peers.split_off(8);
+        if is_recorded {
+            // A few flipped bits could be mended, by trying them all.
+            (0..500).for_each(|offset| grid.flip(&others, "container", offset));
+            grid.execute(AdminCommand::Scrub);
+        } else {
+            grid.destroy(&others);
+            grid.forget_accepting_loss(&others);
+        }
+        let status = grid.wait_for_status(|status| status.weak_blocks > 0 && status.health == Health::Degraded);
+        assert_eq!(status.lost_blocks, 0);
+        assert_all_is_as_before(&grid);
+    }
+}
+
+#[test]
 fn r22_a_backup_that_is_open_meanwhile_is_refused_at_once_or_whole() {
     for lull in [6, 8, 40] {
         let grid = two_supernodes(lull);

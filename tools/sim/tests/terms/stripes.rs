@@ -220,13 +220,13 @@ fn rescue_with_little_room(lost: usize) {
     assert!(waiting.writable && !grid.has_reached("blocks that are rescued from a broken stripe"));
     grid.calm();
     grid.wait(2 * MINUTE);
-    assert!(grid.status().lost_blocks < waiting.lost_blocks);
+    let short = |status: &gridvault_api::Status| status.lost_blocks + status.weak_blocks;
+    assert!(short(&grid.status()) < short(&waiting));
     grid.destroy(&peers[6..9]);
     assert!(grid.restore("other").is_ok());
 }
 
 #[test]
-#[ignore = "known issue: readable blocks count as lost while their rescue waits for room"]
 fn blocks_that_wait_for_their_rescue_do_not_count_as_lost() {
     let (grid, _) = striped(Shape { nodes: 16, disk_bytes: 8 << 20, ..Shape::default() });
     let (before, peers) = (leaves(&grid), grid.peers());

@@ -77,10 +77,11 @@ fn lost_blocks_that_only_orphans_need_are_explained_and_freeing_those_heals_the_
     wait_until("no further run is asked for", || !grid.run("verify").exits(1).stderr.contains("Run this again"));
     grid.run(&format!("rm {broken}")).succeeds();
     grid.run("gc").succeeds();
+    wait_until("no backup needs a lost block", || grid.status().health == gridvault_api::Health::Degraded);
 
     for command in ["verify", "status"] {
         let said = grid.run(command).succeeds().text();
-        assert!(said.contains("stays unavailable until `gridvault gc --free-orphans`"), "{said}");
+        assert!(said.contains("stays degraded until `gridvault gc --free-orphans`"), "{said}");
     }
     grid.run("gc --free-orphans").succeeds();
     assert!(!grid.run("status --wait 2m").succeeds().text().contains("orphans"));

@@ -55,7 +55,7 @@ impl Reconciler {
         let free = holdings.iter().filter_map(Holdings::answering).map(|owner| owner.free_percent).min();
         self.free_percent.store(free.unwrap_or(100), Relaxed);
 
-        let mut findings = compare(state, supernode, holdings);
+        let mut findings = compare(state, supernode, holdings, self.limits.sample_bytes);
         // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
             self.reach.handle(Event::Inventory(&findings, holdings));
@@ -74,21 +74,21 @@ impl Reconciler {
                 self.rpc.ask(shard.holder.node, &TakeInventory(shard), limit).await
             };
             has_ended |= self.ask_each(&mut unheard, holdings, supernode, ask).await;
-            findings = compare(state, supernode, holdings);
+            findings = compare(state, supernode, holdings, self.limits.sample_bytes);
             must_wait = !unheard.is_empty()
                 && (findings.iter().any(Finding::is_out_of_reach)
                     || summarize(state, supernode, holdings, &findings).is_short_of_fragments());
         }
         if must_wait {
             has_ended |= self.ask_holders(&mut unheard, holdings, supernode, INVENTORY_TIMEOUT).await;
-            findings = compare(state, supernode, holdings);
+            findings = compare(state, supernode, holdings, self.limits.sample_bytes);
         }
         // An owner that has yet to answer in this term is left to the next survey, which writers are waiting for.
         unheard.extend(owners.into_iter().filter(|owner| holdings[usize::from(owner.slot)].owner.is_some()));
         unheard.retain(|shard| self.rpc.has_answered_within(shard.holder.node, INVENTORY_TIMEOUT));
         if !unheard.is_empty() && summarize(state, supernode, holdings, &findings).is_short_of_fragments() {
             has_ended |= self.ask_holders(&mut unheard, holdings, supernode, LOSS_TIMEOUT).await;
-            findings = compare(state, supernode, holdings);
+            findings = compare(state, supernode, holdings, self.limits.sample_bytes);
         }
         if findings.iter().any(Finding::is_out_of_reach) {
             // Holders that have gone on to the next term show this leader nothing, and have lost nothing by that.

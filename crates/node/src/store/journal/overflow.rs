@@ -46,12 +46,14 @@ impl Overflow {
 
     /// Adds one commit, unless it would take more than its kind may. It is not durable before [`Self::save`].
     pub fn add(&mut self, volume: &Volume, edits: &[Edit], is_batch: bool) -> Result<(), Fault> {
-        // Promises and maps come first. Then come the batches that a peer lacks to stay in its supernode.
+        // Promises and maps come first. Then come the batches that a peer lacks to stay in its supernode, and last the
+        // marks of rot.
         let quarters = |edit: &Edit| match edit {
             Edit::Synced { .. } => 0,
             Edit::Write { name: log @ FileName::Chain(_, ChainFile::Log), .. } => {
                 if is_batch || volume.length(*log).is_none() { 2 } else { 3 }
             }
+            Edit::SetLength { name: FileName::Chain(_, ChainFile::Unread(..)), .. } => 1,
             _ => 4,
         };
         let (quarters, mut added) = (edits.iter().map(quarters).min().unwrap_or(4), self.0.clone());
