@@ -104,7 +104,8 @@ fn rot_that_a_restore_meets_in_a_stripe_on_a_home_that_has_a_stand_in_is_mended(
     grid.inject_disk_fault(&home, DiskFault::Crowded(400_000));
     grid.wait(MINUTE);
     let held = grid.bytes_of(&owner(), "container");
-    grid.flip(&home, "container", 100);
+    // A restore reads no list of leaves, and the stripe has some.
+    [100, 2_000, 4_000].into_iter().for_each(|offset| grid.flip(&home, "container", offset));
     assert!(owner() != home[0] && grid.restore("monday").is_ok());
     grid.wait(MINUTE);
     assert!(grid.bytes_of(&owner(), "container") > held, "the rot has not been mended");
