@@ -113,7 +113,7 @@ pub enum Event {
     Grow,
     /// All small clients that have not begun do so at once, as fast as they can read.
     Crowd,
-    /// From their next backup on, the busy clients go as fast as they can read.
+    /// The backups that busy clients begin from now on go as fast as they can read.
     Surge,
     /// They take up their usual pace again.
     Calm,
