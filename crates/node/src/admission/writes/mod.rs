@@ -166,6 +166,10 @@ impl Admission {
         state.turned_away = (shares > CROWDED_LEADER).then(BTreeSet::new);
     }
 
+    pub fn note_disks(&self, disks: usize) {
+        self.state.lock().window.disks = disks.max(1);
+    }
+
     /// Whether to send a stream of bundles to another gateway, because this node is crowded and behind, and needs its
     /// cores for leading. A stream that comes back may know no other gateway, and is served.
     pub fn turns_away(&self, stream: u64) -> bool {

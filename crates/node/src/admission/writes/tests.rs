@@ -83,6 +83,16 @@ async fn a_crowd_keeps_a_slow_grid_and_a_fast_one_busy_and_builds_no_long_queue(
     }
 }
 
+/// Each disk of a night's grid is sent about 2 MiB a second.
+#[tokio::test(start_paused = true)]
+async fn a_node_of_twelve_disks_takes_their_share_of_the_night_when_writes_are_slow() {
+    let (admission, grid) = (admission(), Grid::new(1000 * MIB, Duration::from_millis(900)));
+    admission.note_disks(12);
+    let crowd = join_all((0..100).map(|stream| grid.write_on(&admission, 1, stream, stream as usize)));
+    let writes: usize = running(&admission, crowd).await.iter().sum();
+    assert!(writes > 60 * 12 * 2, "{writes}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_token_with_many_streams_gets_no_more_than_one_with_few() {
     let (admission, grid) = (admission(), Grid::new(8 * MIB, MOMENT));
