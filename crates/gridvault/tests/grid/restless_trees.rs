@@ -164,7 +164,8 @@ fn a_folder_that_another_machine_keeps_moving_is_stored_or_the_backup_fails() {
             if gridvault backup home home 2>>said; then test $(held home) = 20; fi
         done
         grep -q 'names kept changing in \["./".*--allow-changing' said && echo named
-        gridvault backup accepted home --allow-changing
+        # A scan that finds the files while the mover stands still may then fail to read them.
+        until gridvault backup accepted home --allow-changing 2>said; do grep -q 'moved each time' said; done
         touch rest; wait $mover; mover=; sleep 1.1; gridvault backup home home --replace; held home"#;
     assert_prints(script, "named 20");
 }
