@@ -99,12 +99,15 @@ impl Caller {
         self.account.tap(&self.load.recorder, &self.name, index)
     }
 
-    /// Starts at any gateway, so one that is cut off from the grid keeps being asked, and then tries each in turn.
+    /// Starts at any gateway, so one that is cut off from the grid keeps being asked, and then tries each in turn. The
+    /// order is random, as a client's is: neighbours in the configuration may share a machine.
     pub async fn retry<T, F: Future<Output = Result<T>>>(&mut self, need: Need, call: impl Fn(Tap) -> F) -> Result<T> {
-        let (start, first) = (now(), self.dice.random_range(0..self.account.gateways.len()));
+        let (start, mut order) = (now(), Vec::from_iter(0..self.account.gateways.len()));
+        order.shuffle(&mut self.dice);
         let (mut failures, mut last) = (0, String::new());
         loop {
-            let answer = call(self.account.tap(&self.load.recorder, &self.name, first + failures as usize)).await;
+            let gateway = order[failures as usize % order.len()];
+            let answer = call(self.account.tap(&self.load.recorder, &self.name, gateway)).await;
             match &answer {
                 Err(error) if error.is_retryable() && now() - start < GIVE_UP_AFTER => last = error.to_string(),
                 _ if failures == 0 => return answer,
