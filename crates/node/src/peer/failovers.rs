@@ -17,8 +17,8 @@ use tokio::{
 const LONGEST_FAILOVER: Duration = Duration::from_secs(2);
 /// The small backups get this many times as long as the failover took, which on quick disks is next to nothing.
 const GRACE_FACTOR: f64 = 1.5;
-/// The three writes of a small backup take about this long on hard disks that have been busy.
-const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// The writes of a small backup take about this long on hard disks that have been busy. The disks are nearly idle meanwhile.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 /// A failover may have waited for a starved node, and then says nothing of the disks. So the grace is also at most the time
 /// for a gateway's next retry, and for so many commits.
 const RETRY: Duration = Duration::from_millis(400);
