@@ -34,7 +34,8 @@ a head is its bundle's least leaf. A bundle that takes several writes now needs 
 
 ## What is left
 
-- **Every client asks for a shared block at its one home,** since each needs a receipt. Those are the same few addresses.
+- **Every client asks for a shared block at its one home,** since each needs a receipt. Those are the same few addresses, but a fixed share of the calls: 11% of
+  the announcements and 44% of the other queries, when all simulated clients have the image. That is under two calls for each backup at that home.
 - **A first night asks the homes of its hits for its own leaves too,** since it cannot know where another client's bundle ends. That is about 110 addresses for each
   client at the image's last home, once. They miss in a filter. To ask for every eighth first would cost a round trip, and leave a smaller fixed share.
 - **Blocks that 1870718e has crowded stay** until their data changes. Later nights write nothing there, and read them once
