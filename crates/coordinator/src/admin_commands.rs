@@ -325,6 +325,7 @@ fn apply_command(
 
 fn refused(refusal: Refusal) -> Error {
     match refusal {
+        Refusal::Invalid(not_yet @ Error::Unavailable(_)) => not_yet,
         Refusal::SizeUnknown => Error::Unavailable(refusal.to_string()),
         _ => Error::Invalid(refusal.to_string()),
     }

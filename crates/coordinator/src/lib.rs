@@ -80,7 +80,7 @@ use tokio::{
     sync::{SetOnce, mpsc, oneshot},
     time::{Instant, sleep},
 };
-pub use upgrade::{ANNOUNCE_EVERY, check_level};
+pub use upgrade::{ANNOUNCE_EVERY, ENDPOINTS_KNOWN_AFTER, check_level};
 
 use crate::{
     active::{Active, Event},
@@ -105,6 +105,8 @@ pub struct CoordinatorConfig {
     pub salt: Salt,
     /// These replace the map's when this coordinator becomes active, except for the budget, which is set live.
     pub settings: Settings,
+    /// It raises no level before it has run for this long: [`ENDPOINTS_KNOWN_AFTER`], or zero where no S3 endpoint can run.
+    pub endpoints_known_after: Duration,
 }
 
 pub struct Coordinator {

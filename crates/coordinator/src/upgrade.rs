@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{Daemon, DaemonKind, Level, Program, UnspokenLevel, check_all_speak};
+use gridvault_api::{Daemon, DaemonKind, Error, Level, Program, UnspokenLevel, check_all_speak};
 use gridvault_platform::Registry;
 use gridvault_protocol::map::{Map, Membership};
 use gridvault_wire::levels::NoteEndpoint;
@@ -18,6 +18,8 @@ use crate::{
 /// An S3 endpoint announces itself this often.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
 const ENDPOINT_LASTS: Duration = Duration::from_secs(35);
+/// After this long a coordinator has heard of each endpoint, even of one whose first announcement was lost.
+pub const ENDPOINTS_KNOWN_AFTER: Duration = Duration::from_secs(22);
 const MAX_ENDPOINTS: usize = 4096;
 
 /// The S3 endpoints that have lately announced themselves. They store nothing, so the map does not list them.
@@ -56,6 +58,10 @@ impl Coordinator {
                 program: watch.reports.get(node).map(|report| report.program.clone()),
             }));
             check_all_speak(level, &daemons)?;
+            if self.started.elapsed() < self.config.endpoints_known_after {
+                let why = "the coordinator has just started, and may not have heard of every S3 endpoint";
+                return Err(Error::Unavailable(why.into()));
+            }
             map.level = level;
         }
         Ok(())

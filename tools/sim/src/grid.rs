@@ -67,6 +67,8 @@ pub struct Shape {
     pub replies_trickle: bool,
     /// Whether the release before this one forms the grid, which then has the lower level.
     pub begins_on_the_old_release: bool,
+    /// See [`CoordinatorConfig::endpoints_known_after`]. A simulated grid has no S3 endpoints, unless a scenario plays one.
+    pub endpoints_known_after: Duration,
 }
 
 /// The default is one supernode with tiny containers and checkpoints. It splits, collects garbage and rebuilds only
@@ -95,6 +97,7 @@ impl Default for Shape {
             hardware: None,
             replies_trickle: false,
             begins_on_the_old_release: false,
+            endpoints_known_after: Duration::ZERO,
         }
     }
 }
@@ -416,10 +419,16 @@ impl Grid {
     }
 
     async fn run_coordinator(self: Arc<Self>, process: Arc<Process>, registry: Arc<SimRegistry>) {
-        let Shape { nodes, settings, .. } = self.shape.clone();
+        let Shape { nodes, settings, endpoints_known_after, .. } = self.shape.clone();
         let program = self.releases.lock().program_of(&process.name);
-        let config =
-            CoordinatorConfig { name: process.name.clone(), program, form_at: nodes, salt: self.salt, settings };
+        let config = CoordinatorConfig {
+            name: process.name.clone(),
+            program,
+            form_at: nodes,
+            salt: self.salt,
+            settings,
+            endpoints_known_after,
+        };
         let coordinator = Coordinator::start(config, process.platform(), registry.connect(&process));
         if self.coordinators().contains(&process.name) {
             self.world.wires.listen(&process, coordinator.clone());

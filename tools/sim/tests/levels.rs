@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{AdminCommand, AdminReply, Level, NewToken, Role};
+use gridvault_api::{AdminCommand, AdminReply, Error, Level, NewToken, Program, Role};
+use gridvault_coordinator::ENDPOINTS_KNOWN_AFTER;
 use gridvault_protocol::{frame, manifest::Manifest, manifest::Record};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{levels::AwaitLevel, peer::Append};
@@ -214,4 +215,24 @@ fn r26_the_level_outlasts_a_lost_registry_a_rotten_identity_and_a_full_file_syst
     grid.revive(&peers[1..3]);
     grid.wait(SOME_SECONDS);
     assert!(peers[1..3].iter().all(|node| !grid.is_running(node)));
+}
+
+#[test]
+fn r26_a_coordinator_that_has_restarted_raises_no_level_before_the_endpoints_have_announced_themselves() {
+    let grid = rolled_forward(10, Shape { endpoints_known_after: ENDPOINTS_KNOWN_AFTER, ..Shape::default() });
+    let program = Program { newest: Level::OLDEST, ..Program::default() };
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.revive(&grid.coordinators());
+    let finish = || grid.call(&grid.nodes()[0], async |gateway| gateway.execute_with_ticket(FINISH).await.map(drop));
+    // The endpoint has announced itself just before the restart, and then misses its turn once.
+    for _ in 0..36 {
+        assert!(matches!(finish(), Err(Error::Unavailable(_))));
+        grid.wait(Duration::from_millis(500));
+    }
+    grid.execute(AdminCommand::AnnounceEndpoint { name: "s3-1".into(), program });
+    assert!(grid.try_execute(FINISH).unwrap_err().ends_with("s3-1"));
+    assert_eq!(grid.map().level, Level::OLDEST);
+    grid.execute(AdminCommand::AnnounceEndpoint { name: "s3-1".into(), program: Program::default() });
+    grid.wait(SOME_SECONDS);
+    assert_eq!(grid.carry_out(FINISH).level, Some(Level::NEWEST));
 }

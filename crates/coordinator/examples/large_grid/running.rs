@@ -72,6 +72,7 @@ pub fn measure(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, newcomers: &[N
     });
     world.nodes.values().for_each(|(id, report)| _ = world.follow_map(*id, report.lock().as_mut().expect("it lives")));
     let config = CoordinatorConfig {
+        endpoints_known_after: Default::default(),
         name: "c".into(),
         program: Default::default(),
         form_at: 0,

@@ -129,6 +129,7 @@ impl Stage {
     pub fn start(&self, name: &str) {
         let (life, form_at) = (CancellationToken::new(), self.0.lock().nodes.len());
         let config = CoordinatorConfig {
+            endpoints_known_after: Default::default(),
             name: name.into(),
             program: Default::default(),
             form_at,

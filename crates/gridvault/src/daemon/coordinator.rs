@@ -167,6 +167,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, %address, "the coordinator is listening");
     let config = CoordinatorConfig {
+        endpoints_known_after: gridvault_coordinator::ENDPOINTS_KNOWN_AFTER,
         name,
         program,
         form_at: options.form_at.unwrap_or(SLOTS),

@@ -80,6 +80,7 @@ impl Grid {
     pub async fn start(self: &Arc<Self>) {
         let (process, shape, grid) = (Process::new(&self.world, COORDINATOR), &self.args.shape, self.clone());
         let config = CoordinatorConfig {
+            endpoints_known_after: Default::default(),
             name: COORDINATOR.into(),
             program: Default::default(),
             form_at: shape.nodes,
