@@ -55,7 +55,7 @@ pub struct Status {
     pub compressed_bytes: u64,
     /// The disk space that the grid uses.
     pub stored_bytes: u64,
-    /// Fragments that are still to be rebuilt or moved.
+    /// Fragments that are still to be rebuilt or moved, without those in `planned`.
     pub pending_bytes: u64,
     /// The splits and moves that the balancer has not started yet.
     pub planned: Planned,
@@ -106,6 +106,11 @@ impl Status {
         let without = |largest: usize| sizes[largest..].iter().sum::<u128>() * 12 / (12 - largest) as u128;
         let most = (0..if sizes.len() < 12 { 1 } else { 12 }).map(without).min().unwrap_or(0);
         most.try_into().unwrap_or(u64::MAX)
+    }
+
+    /// The fragments that are left to rebuild or move, whether or not their moves have begun.
+    pub fn bytes_left(&self) -> u64 {
+        self.pending_bytes.saturating_add(self.planned.bytes)
     }
 
     pub fn nodes_up(&self) -> usize {

@@ -3,7 +3,7 @@
 import {
   NEARLY_FULL, ago, bar, byId, count, duration, fact, html, moment, number, percent, pill, show, size, sum, withCode,
 } from './parts.js';
-import { advice, headline, isFull } from './summary.js';
+import { advice, headline, isFull, isStuck } from './summary.js';
 
 const GROUPS = { done: 'good', running: 'data', failed: 'bad', overdue: 'bad', flagged: 'warn' };
 const FLAGS = {
@@ -23,9 +23,11 @@ export function showVerdict({ value: night, reason }, status) {
   const within = night?.domain ? ` in the domain ${night.domain}` : '';
   const isUnknown = reason || (night.lacks_jobs && !trouble);
   const [tone, words] = status.health === 'unavailable' ? ['bad', `Some backups cannot be read${status.cannot_tell ? ' from here' : ''}`]
-    : isFull(status) ? ['bad', 'The grid is full, and refuses backups'] : isUnknown ? ['warn', 'Last night is not known']
-      : trouble ? [GROUPS[wrong[0]], trouble + within]
-        : night.expected ? ['good', `No backup is overdue${within}`] : ['idle', `No backups are expected yet${within}`];
+    : isFull(status) ? ['bad', 'The grid is full, and refuses backups']
+      : isStuck(status) ? ['bad', status.obstacle === 'nodes' ? 'Too few nodes are up, so backups fail' : 'Some or all backups fail']
+        : isUnknown ? ['warn', 'Last night is not known']
+          : trouble ? [GROUPS[wrong[0]], trouble + within]
+            : night.expected ? ['good', `No backup is overdue${within}`] : ['idle', `No backups are expected yet${within}`];
   const more = reason ? `The jobs cannot be listed: ${reason.message}.`
     : night.lacks_jobs ? 'Jobs that an abandoned supernode had may be missing here; see `gridvault overdue`.'
     : night.expected ? `${count(night.expected, 'job')} on a schedule. Others are counted for 24 hours.`
@@ -40,15 +42,19 @@ export function showVerdict({ value: night, reason }, status) {
   return isUnknown ? words : trouble && trouble + within;
 }
 
-export function badges({ overdue, state, flag }) {
-  const latest = { failed: 'Failed', running: 'Running', done: !overdue && !flag && 'Done', idle: !overdue && 'Idle' }[state];
-  return [overdue && pill('bad', 'Overdue'), latest && pill(GROUPS[state] ?? 'idle', latest), flag && pill('warn', FLAGS[flag][0])];
+export function badges({ overdue, state, flag, is_gone: isGone }) {
+  const latest = { failed: 'Failed', running: 'Running', done: !overdue && !flag && !isGone && 'Done', idle: !overdue && 'Idle' }[state];
+  return [
+    overdue && pill('bad', 'Overdue'), latest && pill(GROUPS[state] ?? 'idle', latest), flag && pill('warn', FLAGS[flag][0]),
+    isGone && pill('warn', 'No version left'),
+  ];
 }
 
-export function remarks({ run, flag, overdue, every_seconds: every, other_site_ms: known }, now) {
+export function remarks({ run, flag, overdue, is_gone: isGone, every_seconds: every, other_site_ms: known }, now) {
   return [
     run && (run.failure === null ? `Began ${ago(run.began_ms, now)}.` : `${moment(run.heard_ms)}: ${run.failure}`),
     flag && FLAGS[flag][1],
+    isGone && 'All that this token has stored under the key has been deleted.',
     overdue && `Expected every ${duration(every)}.`,
     (overdue || Boolean(run?.failure)) && typeof known === 'number'
       && `It may have backed up at its other site${known ? ` since ${moment(known)}` : ''}.`,
@@ -133,5 +139,5 @@ export function showRoom(status, { value: growth }) {
   show('fitness', html('h2', {}, 'Grid'),
     html('p', { class: 'figure' }, html('b', { class: tone }, word), ` ${number(up.length)} of ${count(status.nodes.length, 'node')} up`),
     !status.writable && html('p', { class: 'bad' }, 'Some writes must wait.'),
-    html('p', { class: 'faint' }, withCode(advice(status)[0] ?? meaning), ' ', html('a', { href: '?grid' }, 'See the grid')));
+    html('p', { class: 'faint' }, withCode(advice(status).slice(0, 2).join(' ') || meaning), ' ', html('a', { href: '?grid' }, 'See the grid')));
 }

@@ -24,8 +24,8 @@ const PLOTS = [
     ],
   },
   {
-    title: 'Still to rebuild or move', format: size, step: 1024, least: 2 ** 20,
-    series: [['Fragments to rebuild or move', 'area work', point => point.pending_bytes]],
+    title: 'Being rebuilt or moved', format: size, step: 1024, least: 2 ** 20,
+    series: [['Fragments, without planned moves', 'area work', point => point.pending_bytes]],
   },
 ];
 

@@ -34,9 +34,12 @@ export function showSummary(status) {
 
 const NO_FAILOVER = 'Every block has all its fragments, but there would be no failover or repair.';
 const FULL = ['bad', 'Full', 'Disks lack free space, so backups are refused.'];
+const STUCK = ['bad', 'Backups fail', 'Some or all new backups fail, and the grid cannot mend that by itself.'];
 const UNCHECKED = ['warn', 'Degraded', 'It is not known whether every backup can be read.'];
 
 export const isFull = ({ writable, nodes }) => !writable && nodes.some(node => node.full_disks && node.slots);
+// Writes also wait for some seconds in each failover, which needs nobody.
+export const isStuck = ({ writable, obstacle }) => !writable && Boolean(obstacle);
 
 // What needs doing, the most urgent first. Commands stand between backticks.
 export function advice(status) {
@@ -55,7 +58,9 @@ export function advice(status) {
     `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`;
   return [
     status.ungoverned?.advice,
-    status.health === 'unavailable' && startThem,
+    startThem,
+    !status.coordinator && !status.ungoverned &&
+      'No coordinator is active, so failover and garbage collection wait. Start one.',
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. ` +
       `${down.length ? 'If that stays so, ' : ''}\`gridvault verify\` names the backups.`,
     status.lost_blocks && status.collection.orphans_kept_until_ms &&
@@ -69,9 +74,6 @@ export function advice(status) {
       `No figures from ${count(status.unreported_supernodes, 'supernode')}, so the totals here are too low.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
     status.collection.audit_failed && 'An audit disagreed with the reference counts, so nothing is deleted. Keep the logs.',
-    !status.coordinator && !status.ungoverned &&
-      'No coordinator is active, so failover and garbage collection wait. Start one.',
-    status.health !== 'unavailable' && startThem,
     isFourDown
       ? 'Data that is coded 9+3, as it is by default, is lost unless one of them returns. Only 8+4 data can do without them.'
       : status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
@@ -85,6 +87,7 @@ export function headline(status) {
   const isUnchecked = status.health === 'degraded' && (status.unreported_supernodes || status.doubtful_blocks);
   if (status.cannot_tell) return ['bad', 'Unknown', 'Most nodes are down, or this machine is cut off from them.'];
   if (status.health !== 'unavailable' && isFull(status)) return FULL;
+  if (status.health !== 'unavailable' && isStuck(status)) return STUCK;
   if (status.health === 'healthy' && !status.coordinator) {
     return ['warn', status.ungoverned ? 'Not governed' : 'No coordinator', NO_FAILOVER];
   }
@@ -147,7 +150,7 @@ function showSavings({ logical_bytes: logical, compressed_bytes: compressed, sto
 function showRepair(status) {
   const { supernodes, planned } = status;
   const atRest = supernodes.filter(one => one.health === 'healthy' && !one.moving_slots && !one.splitting).length;
-  const left = status.pending_bytes;
+  const left = status.pending_bytes + planned.bytes;
   const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
   const time = status.seconds_left ? `, for at least ${duration(status.seconds_left, Math.floor)}` : '';
@@ -158,7 +161,7 @@ function showRepair(status) {
     status.repair_wait_seconds ? fact('Waits for nodes to return', duration(status.repair_wait_seconds)) : [],
     fact('Settled supernodes', `${number(atRest)} of ${number(supernodes.length)}`),
     fact('Slots to move or rebuild', both(moving, planned.moves)),
-    planned.bytes ? fact('Planned, and not yet begun', size(planned.bytes)) : [],
+    planned.bytes ? fact('Of that, not yet begun', size(planned.bytes)) : [],
     fact('Splits', both(splitting.length, planned.splits)),
     fact('Rate limit per node', `${size(status.budget_bytes_per_second)}/s`));
 }

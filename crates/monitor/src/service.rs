@@ -6,6 +6,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use gridvault_api::{
     DEFAULT_DOMAIN, DomainFigures, Error, Grant, Group, Job, Key, LastNight, ListRequest, Listing, Result, Role, Root,
     Version,
@@ -18,6 +19,8 @@ use crate::kept::Kept;
 
 /// Listing the jobs asks every supernode, so all viewers and scrapes share an answer for this long.
 const LASTS: Duration = Duration::from_secs(3);
+/// The jobs are shown without what a supernode has not told in this time.
+const VERSIONS_TIMEOUT: Duration = Duration::from_secs(2);
 const JOBS_SHOWN: usize = 25;
 const TENANTS_SHOWN: usize = 8;
 
@@ -114,7 +117,12 @@ impl Service {
             let is_named = |job: &Job| job.token.eq_ignore_ascii_case(query.find.trim());
             jobs.sort_by_key(|job| (!is_named(job), job.rank()));
             let skip = query.skip.min(jobs.len().saturating_sub(1) / JOBS_SHOWN * JOBS_SHOWN);
-            let shown = Vec::from_iter(jobs.iter().skip(skip).take(JOBS_SHOWN));
+            let row = async |job: &&Job| {
+                let mut row = json!(job);
+                row["is_gone"] = is_gone(backups, &viewer, job).await.unwrap_or(false).into();
+                row
+            };
+            let shown = join_all(jobs.iter().skip(skip).take(JOBS_SHOWN).map(row)).await;
             view["list"] = json!({"matching": jobs.len(), "skip": skip, "step": JOBS_SHOWN, "jobs": shown});
         }
         Ok(view)
@@ -137,6 +145,19 @@ impl Service {
         let rest_bytes = rest.iter().map(|domain| domain.usage.stored_bytes).fold(0, u64::saturating_add);
         Ok(json!({"largest": found, "rest": rest.len(), "rest_bytes": rest_bytes}))
     }
+}
+
+/// Whether all backups of a job have been deleted, as retention does for another token's under the same key. `None` if that is
+/// not known. A job whose keys vary is not looked up, since that would ask every supernode. One with a standby may have its
+/// backups there, or as copies that another token has brought.
+async fn is_gone(backups: &dyn Backups, viewer: &Grant, job: &Job) -> Option<bool> {
+    let key = job.key.clone().filter(|key| *key == job.prefix && !job.is_stated)?;
+    job.last.filter(|_| job.other_site_ms.is_none())?;
+    let request = ListRequest { prefix: key.clone(), all_versions: true, for_one_key: true, ..ListRequest::default() };
+    let listing = backups.list(viewer.clone().within(job.domain_number).ok()?, request);
+    let Listing { roots, more, .. } = tokio::time::timeout(VERSIONS_TIMEOUT, listing).await.ok()?.ok()?;
+    let is_its_own = |root: &Root| root.key.as_str() == key && root.token == job.serial;
+    Some(!more && !roots.iter().any(is_its_own))
 }
 
 pub async fn versions(backups: &dyn Backups, viewer: Grant, query: VersionsQuery) -> Result<Value> {

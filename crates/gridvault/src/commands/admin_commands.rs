@@ -280,7 +280,7 @@ impl NodeAdmin {
                     return Ok(());
                 }
                 let spinner = console::spinner();
-                let show = |status: &Status| spinner.set_message(format!("{} to move", size(status.pending_bytes)));
+                let show = |status: &Status| spinner.set_message(format!("{} to move", size(status.bytes_left())));
                 let waiting = client.wait_for(&admin_reply, show);
                 let status = waiting.await.with_context(|| format!("{name} is not drained yet"))?;
                 drop(spinner);

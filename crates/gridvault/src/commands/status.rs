@@ -110,7 +110,7 @@ fn headline(status: &Status) -> String {
     if status.cannot_tell {
         return "unknown: most nodes are down, or the gateway is cut off".into();
     }
-    let work = match (status.settled, status.pending_bytes) {
+    let work = match (status.settled, status.bytes_left()) {
         _ if status.ungoverned.is_some() => "but NOT GOVERNED".into(),
         (true, _) if status.coordinator.is_none() => "but WITHOUT A COORDINATOR".into(),
         (true, _) => "settled".into(),
@@ -432,6 +432,13 @@ mod tests {
     fn grid(nodes: usize) -> Status {
         let node = |number| NodeStatus { name: format!("node-{number}"), up: true, ..NodeStatus::default() };
         Status { health: Health::Healthy, nodes: (0..nodes).map(node).collect(), ..Status::default() }
+    }
+
+    #[test]
+    fn what_is_left_to_move_includes_the_planned_moves() {
+        let mut status = Status { pending_bytes: 40 << 20, writable: true, ..grid(12) };
+        status.planned.bytes = 90 << 20;
+        assert_eq!(headline(&status), "healthy, 130.0 MiB to rebuild or move");
     }
 
     #[test]

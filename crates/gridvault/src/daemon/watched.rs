@@ -117,8 +117,9 @@ impl Subject for WatchedNode {
         Ok(Readings::Node { missing_disks: self.disks.saturating_sub(report.disks.len()), report })
     }
 
+    /// Unlike a command, the page cannot turn to another node, so it gets this one's view even if most nodes are missing.
     async fn status(&self) -> Result<Status> {
-        self.joined()?.gateway().status().await
+        self.joined()?.gateway().view().await
     }
 
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {

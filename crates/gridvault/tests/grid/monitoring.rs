@@ -115,6 +115,34 @@ fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
 }
 
 #[test]
+fn the_page_turns_red_once_too_few_nodes_are_up_for_backups_and_still_shows_a_grid_that_has_lost_most() {
+    let grid = Grid::up("--nodes 13 --hosts 5");
+    let said = grid.local("up").succeeds().text();
+    let address = said.split([' ', ',']).find(|word| word.starts_with("http://")).unwrap();
+    let watcher = client(&grid, "watcher --role watch");
+    client(&grid, "db1 --role append --expect-every 26h");
+    let shows = |expected: &[&str]| {
+        let address = format!("{address}#token={}", watcher["token"].as_str().unwrap());
+        wait_until(expected[0], || {
+            let page = chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-of-an-outage.png"));
+            expected.iter().all(|part| page.contains(part))
+        });
+    };
+    // The first node serves the page.
+    let nodes = grid.names("node");
+    grid.kill(&nodes[11..]);
+    shows(&[
+        "class=\"headline bad\"><strong>Too few nodes are up",
+        "<title>Backups fail",
+        "2 nodes down (node-12, node-13)",
+    ]);
+    grid.kill(&nodes[6..11]);
+    shows(&["<title>Unavailable", "Some backups cannot be read</strong>", "7 nodes down (node-07, "]);
+    grid.kill(&grid.names("coordinator"));
+    shows(&["<title>Unknown", "7 nodes down (node-07, ", "No coordinator is active"]);
+}
+
+#[test]
 fn a_coordinator_on_an_old_registry_is_shown_everywhere_until_a_rebuild() {
     let grid = Grid::up("");
     let coordinator = grid.names("coordinator");

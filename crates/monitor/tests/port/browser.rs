@@ -200,3 +200,36 @@ async fn nothing_that_one_user_has_opened_stays_for_the_next() {
         return [byId('client').open, document.body.textContent.includes('client-')];";
     assert_eq!(run(script).await, json!([false, false]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_versions_have_all_gone_for_another_tokens_says_so() {
+    let script = "
+        byId('find').value = 'shared';
+        byId('find').dispatchEvent(new Event('input'));
+        await until(() => byId('range').textContent.endsWith('of 2'));
+        return [...byId('jobs').querySelectorAll('.state')].map(it => it.textContent).sort();";
+    assert_eq!(run(script).await, json!(["Done", "No version left"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_a_dead_node_and_no_coordinator_the_first_view_says_to_start_both() {
+    let script = "
+        amend(status => Object.assign(status, { coordinator: null, writable: false, obstacle: 'coordinator', unreported_supernodes: 3 }));
+        byId('groups').firstElementChild.click();
+        await until(() => byId('fitness').querySelector('p.bad'));
+        return [byId('verdict').className, byId('fitness').querySelector('.faint').textContent];";
+    let shown = run(script).await;
+    let advice = shown[1].as_str().unwrap();
+    assert!(advice.contains("Start them again") && advice.contains("No coordinator is active"), "{advice}");
+    assert_eq!(shown[0], "headline bad");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_left_to_move_includes_the_planned_moves() {
+    let script = "
+        const status = await (await fetch('api/status', { headers: { Authorization: 'Bearer the-token' } })).json();
+        [status.pending_bytes, status.planned.bytes] = [40 * 2 ** 20, 90 * 2 ** 20];
+        (await import('./summary.js')).showSummary(status);
+        return byId('repair').querySelector('.figure b').textContent;";
+    assert_eq!(run(script).await, "130 MiB");
+}

@@ -148,12 +148,19 @@ fn job(number: u64) -> Job {
         };
     }
     let key = if number == 3007 { "*/orders.sql" } else { "etc" };
+    // Two tokens share a key, which has only versions of the serial 0.
+    let shares_a_key = [4320, 4321].contains(&number);
     Job {
         token: format!("client-{number}"),
+        serial: Serial((number == 4321).into()),
         domain: format!("tenant-{}", number / 40),
         domain_number: Domain((number / 40) as _),
-        key: Some(failure.clone().unwrap_or(format!("client-{number}/{key}"))),
-        prefix: format!("client-{number}/"),
+        key: Some(if shares_a_key {
+            "shared".into()
+        } else {
+            failure.clone().unwrap_or(format!("client-{number}/{key}"))
+        }),
+        prefix: if shares_a_key { "shared".into() } else { format!("client-{number}/") },
         every_seconds: Some(26 * 3600),
         overdue: number % 3000 == 7,
         state: if failure.is_some() { JobState::Failed } else { JobState::Done },
