@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Backup, Error, Expectation, Facts, JobRecord, Key, Level, Result, Root, Run, Serial};
+use gridvault_api::{Backup, Error, Expectation, Facts, JobRecord, Key, Kind, Level, Result, Root, Run, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -111,11 +111,13 @@ impl JobPart {
 
     /// What a new root says of its job, if it is a backup. `joint` is that job's name, if a policy joins its key with others.
     pub(super) fn of_backup(root: &Root, joint: Option<&str>) -> Option<Self> {
-        (is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker()).then(|| {
-            let mut part = Self::of_root(root);
-            part.id.name = joint.map_or(part.id.name, Arc::from);
-            part
-        })
+        (is_a_backup(root) && !root.is_a_record() && !root.is_delete_marker() && !is_less_than_a_snapshot(root)).then(
+            || {
+                let mut part = Self::of_root(root);
+                part.id.name = joint.map_or(part.id.name, Arc::from);
+                part
+            },
+        )
     }
 
     pub(crate) fn of_root(root: &Root) -> Self {
@@ -183,6 +185,18 @@ impl JobPart {
         let failure = self.run.as_ref().and_then(|run| run.failure.as_ref());
         (288 + self.id.name.len() + failure.map_or(0, String::len)) as u64
     }
+}
+
+/// Whether this is one of the objects that restic also writes in a run that fails, or that only checks or prunes. It ends each
+/// backup with one under `snapshots/`.
+fn is_less_than_a_snapshot(root: &Root) -> bool {
+    let mut parts = root.key.as_str().rsplit('/');
+    let [name, folder, above] = [(); 3].map(|()| parts.next().unwrap_or_default());
+    matches!(root.facts.kind, Kind::Object | Kind::NullObject)
+        && name.len() == 64
+        && name.bytes().all(|digit| digit.is_ascii_hexdigit())
+        && (["locks", "index", "keys"].contains(&folder) && !above.is_empty()
+            || above == "data" && folder == &name[..2])
 }
 
 /// A checkpoint stores these as rows.
