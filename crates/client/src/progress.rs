@@ -1,6 +1,15 @@
 //! Progress counters of a backup or a verification.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use gridvault_block::{Address, Child};
+use parking_lot::Mutex;
 
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
@@ -8,15 +17,62 @@ pub struct Progress {
     /// What was new in the interrupted runs that this one goes on from.
     new_before: Counter,
     is_resumed: AtomicBool,
+    trace: OnceLock<Mutex<Trace>>,
     pub(crate) read: Counter,
     pub(crate) hashed: Counter,
     pub(crate) sealed: Counter,
     pub(crate) done: Counter,
-    pub(crate) new: Counter,
+    new: Counter,
     pub(crate) sent: Counter,
 }
 
+/// The leaves that runs of one backup have sent, by the short forms of their hashes.
+#[derive(Debug)]
+struct Trace {
+    /// Those of earlier runs that this one has not sent again, each with its bytes once it has come into the tree.
+    earlier: BTreeMap<u64, u64>,
+    /// Those that only this run has sent, and that nobody has taken yet.
+    untaken: Vec<u64>,
+    /// How many more of them are wanted.
+    room: usize,
+}
+
 impl Progress {
+    /// Has the leaves that `earlier` runs have sent count as new, and collects up to `room` more for [`Self::take_traced`]. Call it
+    /// once, before the put.
+    pub fn trace(&self, earlier: &[u64], room: usize) {
+        let earlier = earlier.iter().map(|hash| (*hash, 0)).collect();
+        self.trace.get_or_init(|| Mutex::new(Trace { earlier, untaken: Vec::new(), room }));
+    }
+
+    /// The leaves that have been sent since the last call.
+    pub fn take_traced(&self) -> Vec<u64> {
+        self.trace.get().map_or(Vec::new(), |trace| std::mem::take(&mut trace.lock().untaken))
+    }
+
+    /// Counts leaves that are about to be sent, each with its bytes of the stream.
+    pub(crate) fn count_new(&self, leaves: impl Iterator<Item = (Address, u64)>) {
+        let mut trace = self.trace.get().map(Mutex::lock);
+        for (address, bytes) in leaves {
+            self.new.add(bytes);
+            let hash = address.hash().short();
+            if let Some(trace) = &mut trace
+                && trace.earlier.remove(&hash).is_none()
+                && trace.room > 0
+            {
+                trace.room -= 1;
+                trace.untaken.push(hash);
+            }
+        }
+    }
+
+    /// Call this for each block of the backup's tree.
+    pub(crate) fn meet(&self, block: Child) {
+        if let Some(trace) = self.trace.get() {
+            trace.lock().earlier.entry(block.address.hash().short()).and_modify(|it| *it = block.subtree.bytes);
+        }
+    }
+
     /// Notes that the backup goes on from this unfinished root.
     pub(crate) fn resume(&self, root: &gridvault_api::Root) {
         self.new_before.add(root.bytes / 100 * u64::from(root.facts.new_percent.unwrap_or(0)));
@@ -30,7 +86,9 @@ impl Progress {
     /// How much of so many bytes this backup and its interrupted runs have brought to the grid. It is over 100 for an
     /// unfinished root that lacks some of what has been sent.
     pub(crate) fn new_percent_of(&self, bytes: u64) -> u8 {
-        (self.new_bytes().saturating_add(self.new_before.get()).saturating_mul(100) / bytes.max(1))
+        // The unfinished root and the trace tell of the same runs.
+        let traced = self.trace.get().map_or(0, |trace| trace.lock().earlier.values().sum());
+        (self.new_bytes().saturating_add(self.new_before.get().max(traced)).saturating_mul(100) / bytes.max(1))
             .try_into()
             .unwrap_or(u8::MAX)
     }

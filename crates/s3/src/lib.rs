@@ -42,6 +42,7 @@ pub use crate::{
     bucket::deletes_a_bucket,
     names::{PARTS, UPLOADS},
     object::merged_annotation,
+    retention::{DefaultLock, Mode},
 };
 use crate::{
     caller::{Callers, Secrets},
@@ -108,6 +109,16 @@ impl Endpoint {
 /// Whether this version is an S3 delete marker, as opposed to an empty backup.
 pub fn is_delete_marker(root: &Root) -> bool {
     root.bytes == 0 && Description::of(root).is_some_and(|description| description.is_delete_marker)
+}
+
+/// Where the settings lie of the bucket that has this key, if a bucket can have it.
+pub fn key_of_bucket_record(key: &Key) -> Option<Key> {
+    let (bucket, _) = key.as_str().split_once('/').filter(|(bucket, _)| s3s::path::check_bucket_name(bucket))?;
+    names::bucket(bucket).ok()
+}
+
+pub fn default_lock_in(record: &Root) -> Option<DefaultLock> {
+    bucket::settings_in(record)?.default_lock
 }
 
 /// The object and the id of the open multipart upload that `root` belongs to, if it does to any.

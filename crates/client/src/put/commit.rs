@@ -1,10 +1,10 @@
 //! The last stage: writes the root, which makes the tree a version of its key. The grid's answer is the acknowledgement.
 
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt, future::OptionFuture};
 use gridvault_api::{self as api, Completeness, Deletion, Facts, Kind, Retention, Root, SignedTime, WriteOrder};
 
 use super::{
-    options::{Backup, PutOptions},
+    options::{Backup, Protection, PutOptions},
     scan::findings::Findings,
     send::Sent,
 };
@@ -29,6 +29,11 @@ impl Commit<'_> {
         }
         facts.is_unproved |= options.is_unproved || is_late(options);
         let delete = self.older_versions(&facts, receipt.subtree.bytes).await?;
+        let (lock, held_until_ms, delete) = match OptionFuture::from(options.protection.clone()).await.flatten() {
+            Some(Protection::Lock(until)) => (Some(until), 0, None),
+            Some(Protection::Hold { until_ms }) => (None, until_ms, None),
+            None => (options.lock, 0, delete),
+        };
         let mut failure = Error::EXPIRED;
         for _ in 0..MAX_TRIES {
             session.client.gateways.saw_epoch(receipt.epoch);
@@ -43,7 +48,8 @@ impl Commit<'_> {
                     began: options.began.get().copied(),
                     series: options.series.clone(),
                     replaces: delete,
-                    lock: options.lock,
+                    lock,
+                    held_until_ms,
                     ..Retention::of(receipt)
                 };
                 let blocks = carried.as_ref().map_or(Vec::new(), |carried| carried.blocks(self.upload));

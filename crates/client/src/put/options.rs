@@ -8,7 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{
+    future::{BoxFuture, Shared},
+    stream::BoxStream,
+};
 use gridvault_api::{Key, Kind, Retention, Root, Series, SignedTime, Until, Version};
 use gridvault_block::Salt;
 
@@ -17,6 +20,18 @@ use super::{
     scan::{findings::Findings, source::Piece},
 };
 use crate::{Cache, Progress, session::Session};
+
+/// It is first polled when the put is ready to commit.
+pub type LateProtection = Shared<BoxFuture<'static, Option<Protection>>>;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Protection {
+    Lock(Until),
+    /// See [`Root::held_until_ms`].
+    Hold {
+        until_ms: u64,
+    },
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct PutOptions {
@@ -45,6 +60,10 @@ pub struct PutOptions {
     /// Off by default, since nobody can lift a lock. Set it for backups that must outlast a stolen token (journal 026).
     /// The gain was not measured.
     pub lock: Option<Until>,
+    /// The version gets this in place of `lock`, and then replaces no other.
+    ///
+    /// Off by default. Set it for a protection that must be looked up, such as an S3 bucket's (journal 5786).
+    pub protection: Option<LateProtection>,
     /// The key whose newest version is likeliest to share data with this backup. Without it, the backup builds on the
     /// newest version of its own key, or of a key that resembles it.
     ///

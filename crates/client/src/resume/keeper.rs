@@ -97,6 +97,7 @@ impl<'a> Keeper<'a> {
 
     /// Call this for each block of the backup's tree, after its children.
     pub fn watch(&self, block: Child, origin: Origin) {
+        self.upload.progress.meet(block);
         if let Some(frontier) = &self.frontier {
             frontier.lock().add(block, self.upload.receipts.optional_ref(block.address), origin);
         }

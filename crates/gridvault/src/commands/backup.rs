@@ -14,6 +14,7 @@ use super::{
     stalls::unless_stalled,
     standby,
     target::{DomainArg, Scope},
+    unkept::Unkept,
 };
 use crate::{connect::GridArgs, own_folder::OwnFolder};
 
@@ -73,6 +74,7 @@ async fn store(
 ) -> anyhow::Result<()> {
     let put = args.version.options(&client, &config, &args.key).await?;
     let (progress, began, done, replaces) = (put.progress.clone(), put.began.clone(), done(&put), put.replace);
+    let unkept = Unkept::of(&args.key, &put);
     let exclusions = exclusions.get_or_try_init(|| args.exclusions.read(&args.dir, client.options().timeout)).await?;
     let options = BackupOptions {
         put,
@@ -89,7 +91,7 @@ async fn store(
 
     let started = Instant::now();
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
-    let backing_up = unless_stalled(&args.dir, client.options().timeout, backing_up);
+    let backing_up = unkept.during(unless_stalled(&args.dir, client.options().timeout, backing_up));
     let BackedUp { stored, files, read_files, read_bytes, problems, is_first } =
         console::showing(console::bar(None), |bar| show(bar, &progress), backing_up)
             .await

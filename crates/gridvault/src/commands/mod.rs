@@ -2,6 +2,7 @@
 
 pub mod admin_commands;
 mod backup;
+mod bucket_lock;
 mod clock;
 pub mod console;
 mod diff;
@@ -50,6 +51,7 @@ mod target;
 mod token;
 #[cfg(target_os = "linux")]
 mod twin;
+mod unkept;
 mod upgrade;
 mod verify;
 

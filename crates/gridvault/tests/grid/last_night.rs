@@ -88,3 +88,24 @@ fn a_job_keeps_its_flag_when_last_nights_key_expires_and_ends_with_its_last_key(
     grid.run("rm db/2027-01-04 --domain acme").succeeds();
     assert_eq!(job(&grid, "db/*"), Value::Null);
 }
+
+#[test]
+fn what_a_short_run_has_sent_before_it_failed_is_new_once() {
+    let grid = Grid::up("--nodes 12");
+    grid.shell("head -c 40M /dev/urandom >data; gridvault put db -- cat data; gridvault put db -- cat data").succeeds();
+    let new_after_failures = |overwritten_mib: u32| {
+        grid.shell(&format!("dd if=/dev/urandom of=data bs=1M count={overwritten_mib} conv=notrunc iflag=fullblock"))
+            .succeeds();
+        for _ in 0..3 {
+            // The pause only lets the grid get the data, without which the last run would send it anyway.
+            grid.shell("gridvault put db -- sh -c 'cat data; sleep 1; false'").exits(1);
+        }
+        grid.run("put db -- cat data").succeeds();
+        grid.run("ls db --json").json()["new_percent"].as_u64().unwrap()
+    };
+    assert!((25..35).contains(&new_after_failures(12)));
+    assert!(job(&grid, "db")["flag"].is_null());
+    assert!(new_after_failures(40) >= 99);
+    assert_eq!(job(&grid, "db")["flag"], "all_new");
+    assert_eq!(new_after_failures(0), 0);
+}

@@ -41,7 +41,7 @@ impl Held {
         if leaves.is_empty() && parents.is_empty() {
             return None;
         }
-        upload.progress.new.add(leaves.iter().map(|leaf| leaf.payload.stream_bytes()).sum());
+        upload.progress.count_new(leaves.iter().map(|leaf| (leaf.address, leaf.payload.stream_bytes())));
         let compress = |leaf: NewLeaf| Outgoing::leaf(leaf.address, leaf.payload);
         let leaves = upload.client().host.compute(move || leaves.into_iter().map(compress).collect()).await;
         let carried = Carried { leaves, parents };

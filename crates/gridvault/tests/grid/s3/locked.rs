@@ -43,3 +43,62 @@ fn what_was_overwritten_or_deleted_is_freed_once_its_lock_has_ended() {
     wait_until("they are freed", || grid.run("ls dumps/ --versions --json").json_lines().len() == 3);
     assert_eq!([grid.versions("dumps/db"), grid.versions("dumps/twice")], [vec![2, 3], vec![2]]);
 }
+
+#[test]
+fn put_and_backup_get_the_default_retention_of_their_bucket() {
+    let grid = Grid::up("--nodes 12");
+    grid.token("app", "--role write --domain acme");
+    grid.token("brief", "--role append --domain acme --prefix worm/brief --longest-lock 1d");
+    Shell::new(&grid).run(
+        r#"export $(gridvault s3 env --config app.toml); mkdir data; echo a >data/a; aws s3 mb s3://plain
+           for pair in worm:COMPLIANCE governed:GOVERNANCE; do
+               aws s3api create-bucket --bucket ${pair%:*} --object-lock-enabled-for-bucket
+               aws s3api put-object-lock-configuration --bucket ${pair%:*} --object-lock-configuration \
+                   "ObjectLockEnabled=Enabled,Rule={DefaultRetention={Mode=${pair#*:},Days=30}}"
+           done"#,
+    );
+    let days_of = |key: &str| {
+        let root = grid.run(&format!("ls {key} --json")).json();
+        let time = |field: &str| root[field].as_str().map(|it| humantime::parse_rfc3339(it).unwrap());
+        let days =
+            |until| (time(until)?.duration_since(time("time")?).unwrap().as_secs_f64() / 86_400.0).round().into();
+        (days("locked_until"), days("held_until"))
+    };
+    for bucket in ["worm", "governed", "plain"] {
+        grid.run_as("app", &format!("put {bucket}/db -- echo dump")).succeeds();
+        grid.run_as("app", &format!("backup {bucket}/files data")).succeeds();
+    }
+    for key in ["db", "files"] {
+        let days = ["worm", "governed", "plain"].map(|bucket| days_of(&format!("{bucket}/{key}")));
+        assert_eq!(days, [(Some(30.0), None), (None, Some(30.0)), (None, None)]);
+    }
+    grid.run_as("app", "rm worm/db").exits(77);
+    grid.run_as("app", "rm governed/db").exits(77);
+
+    assert!(
+        grid.run_as("app", "put worm/db --replace -- echo later").succeeds().stderr.contains("older versions stay")
+    );
+    assert_eq!(grid.versions("worm/db"), [1, 2]);
+    grid.run_as("app", "put worm/own --lock-for 2d -- echo dump").succeeds();
+    assert!(grid.run_as("brief", "put worm/brief -- echo dump").succeeds().stderr.contains("--longest-lock"));
+    // Each domain has buckets of its own.
+    grid.run("put worm/other -- echo dump").succeeds();
+    assert_eq!(["own", "brief", "other"].map(|key| days_of(&format!("worm/{key}")).0), [Some(2.0), Some(1.0), None]);
+}
+
+#[test]
+fn only_a_snapshot_of_restic_counts_for_the_morning_check() {
+    let grid = Grid::up("--nodes 12");
+    grid.token("app", "--role write --domain acme --expect-every 26h");
+    let restic = |line: &str| {
+        Shell::new(&grid).run(&format!("export $(gridvault s3 env --config app.toml); {line}"));
+        grid.run("overdue --all --json").json()["last"].clone()
+    };
+    let first =
+        restic("mkdir data; seq 1000 >data/a; restic init; restic backup data; seq 9 >data/a; restic backup data");
+    assert!(!first.is_null());
+    let upkeep = "restic check; restic forget --keep-last 1 --prune --max-unused 0
+                  if restic backup data --parent 0123456789abcdef; then false; fi";
+    assert_eq!(restic(upkeep), first);
+    assert_ne!(restic("sleep 1; restic backup data"), first);
+}
