@@ -4,7 +4,6 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
-    path::Path,
 };
 
 use nix::sys::signal::Signal;
@@ -91,7 +90,7 @@ fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
     let address = said.split([' ', ',']).find(|word| word.starts_with("http://")).expect("`local up` says where it is");
     let open = |view: &str, client: &toml::Table| {
         let address = format!("{address}{view}#token={}", client["token"].as_str().unwrap());
-        chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-of-16-nodes.png"))
+        chromium::open(&address)
     };
     let page = open("", &client(&grid, "tenant --role write --domain theirs"));
     assert!(page.contains("may not see") && !page.contains("node-01"));
@@ -124,7 +123,7 @@ fn the_page_turns_red_once_too_few_nodes_are_up_for_backups_and_still_shows_a_gr
     let shows = |expected: &[&str]| {
         let address = format!("{address}#token={}", watcher["token"].as_str().unwrap());
         wait_until(expected[0], || {
-            let page = chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-of-an-outage.png"));
+            let page = chromium::open(&address);
             expected.iter().all(|part| page.contains(part))
         });
     };
@@ -170,7 +169,7 @@ fn a_coordinator_on_an_old_registry_is_shown_everywhere_until_a_rebuild() {
     prometheus.sees(r#"ALERTS{alertname="GridvaultRegistryNeedsRebuild"}"#);
     let address = format!("{address}#token={}", watcher["token"].as_str().unwrap());
     wait_until("the page says so", || {
-        let page = chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-not-governed.png"));
+        let page = chromium::open(&address);
         page.contains("governs nothing: its registry is old") && !page.contains("<title>Healthy")
     });
     grid.assert_restores(&backups);

@@ -1,5 +1,3 @@
-use std::path::Path;
-
 use serde_json::{Value, json};
 
 use crate::{
@@ -8,15 +6,14 @@ use crate::{
     tab,
 };
 
-async fn open(view: &str, token: &str, picture: &str) -> String {
+async fn open(view: &str, token: &str) -> String {
     let address = format!("http://{}/{view}#token={token}", serve().await);
-    let picture = Path::new(env!("CARGO_TARGET_TMPDIR")).join(picture);
-    tokio::task::spawn_blocking(move || chromium::open(&address, &picture)).await.unwrap()
+    tokio::task::spawn_blocking(move || chromium::open(&address)).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter() {
-    let page = open("?grid", TOKEN, "page-of-1000-nodes.png").await;
+    let page = open("?grid", TOKEN).await;
     assert!(page.contains("<title>Degraded") && page.contains("998 of 1,000 up"));
     assert_eq!(page.matches("class=\"leaf ").count(), 1524);
     assert_eq!(page.matches("--full:").count(), 1000);
@@ -28,13 +25,13 @@ async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wrong_token_gets_the_sign_in_form_and_nothing_else() {
-    let page = open("", "a-guess", "page-refused.png").await;
+    let page = open("", "a-guess").await;
     assert!(page.contains("that is not the token") && !page.contains("node-"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn among_12_000_clients_the_page_opens_on_those_that_need_attention() {
-    let page = open("", ADMIN_TOKEN, "page-of-12000-clients.png").await;
+    let page = open("", ADMIN_TOKEN).await;
     assert!(page.contains("<title>Degraded · 4 overdue, 3 failed, 1 flagged") && page.contains("<b>11,994</b>"));
     assert_eq!(page.matches("aria-haspopup").count(), 7);
     assert!(page.contains("tenant-299") && page.contains("292 more") && page.contains(" days</b> until full"));
@@ -169,7 +166,7 @@ async fn a_token_that_sees_one_domain_is_told_that_only_that_one_is_counted() {
     assert!(reader.starts_with("No backup is overdue in the domain default"), "{reader}");
     assert!(reader.contains("Other domains are not counted"), "{reader}");
     assert!(watcher.starts_with("4 overdue") && !watcher.contains("domain"), "{watcher}");
-    let page = open("", READER_TOKEN, "page-of-one-domain.png").await;
+    let page = open("", READER_TOKEN).await;
     assert!(page.contains("1 overdue, 1 failed in the domain default · Gridvault</title>"));
 }
 
@@ -184,7 +181,7 @@ async fn a_grid_without_a_coordinator_is_not_called_healthy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_grid_view_gives_lower_bounds_for_reads_for_writes_and_for_the_time_left() {
-    let page = open("?grid", TOKEN, "page-of-margins.png").await;
+    let page = open("?grid", TOKEN).await;
     let text = String::from_iter(page.split('<').filter_map(|part| Some(part.split_once('>')?.1)));
     let margins = "2nodesor2hostsor2racksat once, and still read every backup2nodesor2hostsor1rackand still take new";
     assert!(text.contains(margins) && text.contains("left, for at least 2 hours"), "{text}");

@@ -11,8 +11,9 @@ pub fn add_options(chromium: &mut Command, profile: &Path) {
     chromium.args((fs::metadata(profile).unwrap().uid() == 0).then_some("--no-sandbox"));
 }
 
-/// Returns the document as its scripts have left it, and leaves a picture to look at. Any script's error fails the test.
-pub fn open(address: &str, picture: &Path) -> String {
+/// Returns the document as its scripts have left it. Any script's error fails the test. It takes no picture, since
+/// `--screenshot` now and then hangs on a busy machine.
+pub fn open(address: &str) -> String {
     let profile = tempfile::tempdir().unwrap();
     // A browser that hangs would otherwise hold up the whole run.
     let mut chromium = Command::new("timeout");
@@ -20,7 +21,7 @@ pub fn open(address: &str, picture: &Path) -> String {
     add_options(&mut chromium, profile.path());
     // Virtual time stands still while a request is under way.
     chromium.args(["--virtual-time-budget=1000", "--window-size=1400,1400", "--enable-logging=stderr", "--dump-dom"]);
-    chromium.arg(format!("--screenshot={}", picture.display())).arg(address);
+    chromium.arg(address);
     let output = chromium.output().expect("chromium is installed, as scripts/test would see to");
     let log = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && !log.contains(":CONSOLE"), "{}: {log}", output.status);
