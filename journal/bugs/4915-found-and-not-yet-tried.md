@@ -1,6 +1,7 @@
 # 4915. Bugs that were found, and not yet tried
 
 Tests on real processes found each of these, and each has its script in `tools/known-issues`. No cure has been built.
+Those of PostgreSQL, of the morning check and of `--finish` have since been cured: see [5780](../5780-the-hook-reads-the-records.md), and bugs 5787 to 5789.
 
 | Script | Cause | A cure to try |
 |---|---|---|
