@@ -189,7 +189,7 @@ pub type Image = Vec<(String, Vec<u8>)>;
 
 pub fn start_coordinator(process: &Arc<Process>, registry: &Arc<SimRegistry>, settings: Settings, tap: Tap) {
     let config = CoordinatorConfig {
-endpoints_known_after: Default::default(),
+        endpoints_known_after: Default::default(),
         name: COORDINATOR.into(),
         program: Default::default(),
         form_at: 12,
