@@ -18,6 +18,6 @@ lock or hold. It works with nodes of 1870718e too.
 | **The client asks beside the backup** | A writer that leaves the lock out harms only its own version, as one can through S3 |
 
 It costs one lookup for each backup whose key begins with a valid bucket's name and a slash. All keys with one first part ask one supernode.
-If that is silent, the commit waits up to 10 s, and the backup is stored with a warning.
+If that is silent, the commit waits up to a minute, or only briefly if some supernode is known to be down, and the backup is stored with a warning.
 
 **Test.** `put_and_backup_get_the_default_retention_of_their_bucket` in `crates/gridvault/tests/grid/s3/locked.rs`.

@@ -11,7 +11,7 @@ use gridvault_s3::{DefaultLock, Mode};
 use super::console::{note, shown};
 
 /// How long a backup that is ready to commit waits for the answer. Most keys lie in no bucket, so it does not fail without one.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Asks beside the backup. `None` if no bucket can have this key.
 pub fn ask(client: &Client, grant: Option<Grant>, key: &Key, replaces: bool) -> Option<LateProtection> {
