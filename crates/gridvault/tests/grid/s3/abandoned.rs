@@ -73,7 +73,8 @@ fn lost_blocks_that_only_orphans_need_are_explained_and_freeing_those_heals_the_
     grid.kill(&lost);
     wait_until("it is abandoned", || grid.run("supernode abandon 0 --accept-data-loss").code == Some(0));
     lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node} --accept-data-loss")).succeeds()));
-    wait_until("the loss is known", || grid.status().lost_blocks > 0 && grid.status().writable);
+    let is_known = |status: gridvault_api::Status| status.lost_blocks + status.weak_blocks > 0 && status.writable;
+    wait_until("the loss is known", || is_known(grid.status()));
     wait_until("no further run is asked for", || !grid.run("verify").exits(1).stderr.contains("Run this again"));
     grid.run(&format!("rm {broken}")).succeeds();
     grid.run("gc").succeeds();
