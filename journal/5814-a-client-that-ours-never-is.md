@@ -11,7 +11,8 @@ attempts at once. It hangs up on a fifth of them. A checker queries the tops, an
 | Six writers that each read their own tree back; leaders die | Found | Not found |
 | They also have the grid check the tree | Not found: a writer that checks is seldom writing when an epoch turns | Not found |
 | 24 writers, and one checker apart | Found with three of three shifts of the seeds | Not found |
-| **The same, and all nodes die at once** | Found | Found |
+| All nodes die at once | | Found with three of seven shifts. A query hides a parent whose tree is in doubt, so the checker seldom meets it. |
+| **A batch is held back from some peers first, and the status must then have no lost block** | As before | Found with four of four shifts |
 
 **The wrong guess** was that a leader's death leaves a batch on too few disks. Any peer that stays up testifies that the batch was never acknowledged, and the term ends without it. The scenario
 that 4904 named for this way had the same flaw, and passed without its cure. Only a mark in another test caught that mutation. It now kills all peers, and fails without the cure.

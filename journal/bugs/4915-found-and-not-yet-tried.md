@@ -1,5 +1,7 @@
 # 4915. Bugs that were found, and not yet tried
 
+The rot that a restart forgot and the two erasures have been cured since: see [5811](5811-a-restart-forgot-rot.md) and [5810](5810-an-erasure-passed-over-a-running-backup.md).
+
 Tests on real processes found each of these, and each has its script in `tools/known-issues`. No cure has been built.
 Those of PostgreSQL, of the morning check and of `--finish` have since been cured: see [5780](../5780-the-hook-reads-the-records.md), and bugs 5787 to 5789.
 

@@ -176,7 +176,7 @@ fn r1_an_unusual_client_leaves_no_parent_without_its_child_as_epochs_turn() {
 #[test]
 fn r1_an_unusual_client_leaves_no_parent_without_its_child_as_nodes_die() {
     for seed in 0..3 {
-        unusual_writes(seed, 20, |grid| {
+        unusual_writes(seed, 6, |grid| {
             let reached = 4 + grid.data(1)[0] % 5;
             grid.hold(Leg::Request, move |_, it: Append| it.fragments.is_some() && it.shard.slot >= reached);
             grid.wait(Duration::from_secs(1));
@@ -186,6 +186,8 @@ fn r1_an_unusual_client_leaves_no_parent_without_its_child_as_nodes_die() {
             grid.calm();
             grid.wait_for_status(|status| status.writable);
             grid.wait(Duration::from_secs(2));
+            // A round counts a parent that has outlasted its child, and the next leader then calls that child lost.
+            assert_eq!(grid.status().lost_blocks, 0, "seed {seed}");
             grid.inject_disk_fault(&grid.nodes(), DiskFault::Sluggish(100));
         });
     }
