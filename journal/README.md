@@ -440,3 +440,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5753 [Fills go slowly in a crowd](5753-fills-go-slowly-in-a-crowd.md)
 - 5666 [Released files share a sync](5666-released-files-share-a-sync.md)
 - 5814 [A client that sends what ours never does](5814-a-client-that-ours-never-is.md)
+- 5690 [Hard disks sync on a beat](5690-hard-disks-sync-on-a-beat.md)
