@@ -90,7 +90,6 @@ mod hard_disks {
     tests_on!(Hardware::HARD_DISK);
 
     #[test]
-    #[ignore = "known issue: the freeze adds 3.02 s to one small backup"]
     fn a_node_that_freezes_among_large_writes_adds_little() {
         MACHINES.a_failure_adds_little_at_any_load("frozen late", LATE_FAULT_AFTER, freeze);
     }
