@@ -37,6 +37,8 @@ use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 /// Twice in this time, a peer that has not answered a request is asked whether it is still at work on it.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer straggles once it has taken this many times as long as a batch usually does.
+const STRAGGLER_FACTOR: u32 = 3;
 
 pub struct Peers {
     pub coordinators: Arc<CoordinatorLink>,
@@ -50,6 +52,8 @@ pub struct Peers {
     refusals: AtomicU16,
     /// For each peer that has yet to join the term or to acknowledge the batch in flight: when it last made progress.
     awaited: Mutex<[Option<Instant>; SLOTS]>,
+    /// A moving average of the time that batches take.
+    usual_batch: Mutex<Duration>,
     confirmations_begun: AtomicU64,
     /// The number of the last confirmation that succeeded. One confirmation runs at a time, and serves all the callers
     /// that were waiting when it began.
@@ -69,6 +73,7 @@ impl Peers {
             broken: AtomicBool::new(false),
             refusals: AtomicU16::new(0),
             awaited: Mutex::default(),
+            usual_batch: Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
@@ -137,7 +142,11 @@ impl Peers {
         self.begin_waiting();
         let requests =
             self.shards.map(|shard| Append { shard, manifest: manifest.clone(), fragments: fragments.next(), pace });
-        try_join_all(requests.map(append)).await.map(drop)
+        let began = Instant::now();
+        try_join_all(requests.map(append)).await?;
+        let usual = &mut *self.usual_batch.lock();
+        *usual = (*usual * 3 + began.elapsed()) / 4;
+        Ok(())
     }
 
     /// Sends the empty batch that closes a term that is handed over (R5). Errors are ignored: a peer that has the batch
@@ -273,9 +282,12 @@ impl Peers {
             || (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(STUCK)).len())
     }
 
-    /// Whether a few peers keep the batch in flight waiting, long after the others have taken it.
+    /// Whether a few peers keep the batch in flight waiting, long after the others have taken it. On a busy grid some peer
+    /// is last by a second in most batches, and clients that avoided all those supernodes would crowd the rest.
     pub fn has_a_straggler(&self) -> bool {
-        (1..=SLOTS - QUORUM).contains(&self.awaited(self.coordinators.stretched(CUT_OFF)).len())
+        let usual = *self.usual_batch.lock();
+        let patience = self.coordinators.stretched(CUT_OFF).max(STRAGGLER_FACTOR * usual);
+        (1..=SLOTS - QUORUM).contains(&self.awaited(patience).len())
     }
 
     /// Returns once this leader waits in vain for peers and hears no coordinator, and so would never learn of its

@@ -30,9 +30,6 @@ const SEGMENTS_WITH_DELTAS: u64 = 128;
 /// find less of what other clients have stored, so a source that is merely slow must not make them.
 const IDLE: Duration = Duration::from_secs(5);
 
-/// A slow source's first wave of new data waits this much longer, so that its write keeps a disk busy until the next comes.
-const FIRST_WAVE_WAIT: Duration = Duration::from_millis(1300);
-
 pub(crate) struct Waves {
     runs: UnboundedReceiver<Run>,
     options: Options,
@@ -69,9 +66,7 @@ impl Waves {
             let next = match self.placement {
                 Placement::Exact => timeout_at(due, self.runs.recv()).await,
                 // A crowd of slow sources would otherwise leave the grid idle for ten seconds, and then all send at once.
-                _ if is_first && new == wave.blocks.len() => {
-                    timeout_at((due + FIRST_WAVE_WAIT).max(Instant::now() + LINGER), self.runs.recv()).await
-                }
+                _ if is_first && new == wave.blocks.len() => timeout(LINGER, self.runs.recv()).await,
                 _ if new >= options.chunking.mean_children() => timeout(IDLE, self.runs.recv()).await,
                 // No unfinished root can keep deltas until they are written.
                 _ if has_deltas && self.resumable.as_ref().is_some_and(|it| is_worth_keeping(it, options.chunking)) => {
