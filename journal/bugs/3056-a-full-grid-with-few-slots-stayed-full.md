@@ -23,10 +23,10 @@ of 13 or 14 supernodes took much of the new room, and some disks stayed full. On
 more node, a split of the third generation ran out of room and did not end. Why it did was not traced. A grid that is full
 and at rest is the lesser harm, so that was dropped.
 
-A later try raised the limit from twice to four times the setting's supernodes, which makes eight. On simulated disks of 4 MiB, two or three more
-nodes then make the grid writable and settled (`r13_so_do_two_or_three_where_metadata_takes_less_of_the_disks`), and one leaves it full and at rest. On disks of
-1 MiB two make it writable, but the status says that room is lacking, and it does not settle. With no limit, those disks had twelve
-supernodes and stayed full: what they could hold fell from over 740 kB to about 680, and the last moves did not fit.
+A later try raised the limit only from twice to four times the setting's supernodes, which makes eight. On simulated disks of 4 MiB, two or three more
+nodes then made the grid writable and settled. On real disks of 96 MiB with two more nodes, it stopped at five supernodes, with two splits due and a lack of room.
+Several file systems were 92 to 94% used, and a rewrite that frees nothing may not go beyond 93.75%. So I infer that a split's first rewrite no longer fitted on one of its owners.
+That try was taken back too.
 
 A split also needs room for one whole container beside the old one. Disks of 48 MiB with containers of 64 MiB lack that,
 and the status then says that room is lacking.

@@ -550,24 +550,18 @@ fn r20_files_with_corrupt_fragments_move_whole_so_that_a_full_grid_grows() {
 
 #[test]
 fn r13_new_nodes_make_a_full_grid_writable_though_each_node_has_one_slot() {
-    grow_a_full_grid_with_one_slot_a_node(DISK_BYTES, &[4, 6]);
+    grow_a_full_grid_with_one_slot_a_node(&[4, 6]);
 }
 
 #[test]
-fn r13_so_do_two_or_three_where_metadata_takes_less_of_the_disks() {
-    grow_a_full_grid_with_one_slot_a_node(4 * DISK_BYTES, &[2, 3]);
-}
-
-#[test]
-#[ignore = "known issue: on such small disks, the narrower slots' logs take the room that the last moves need"]
+#[ignore = "known issue: the slots stay too wide for so few new nodes to relieve every disk"]
 fn r13_so_do_two_new_nodes() {
-    grow_a_full_grid_with_one_slot_a_node(DISK_BYTES, &[2]);
+    grow_a_full_grid_with_one_slot_a_node(&[2]);
 }
 
-fn grow_a_full_grid_with_one_slot_a_node(disk_bytes: u64, numbers_of_new_nodes: &[usize]) {
+fn grow_a_full_grid_with_one_slot_a_node(numbers_of_new_nodes: &[usize]) {
     for &added in numbers_of_new_nodes {
-        let mut shape = Shape { disk_bytes, ..small_disks(12) };
-        shape.settings.container_bytes = disk_bytes / 16;
+        let mut shape = small_disks(12);
         shape.settings.slots_per_node = 1;
         let grid = SimGrid::new(7, shape);
         let backups = fill(&grid, |_| false);

@@ -115,10 +115,10 @@ impl Planner<'_> {
     }
 
     /// With few slots a node, a full disk may have none that another disk could take to advantage. Its supernodes are then
-    /// split, up to four times the number that the setting asks for, and no further than the default would.
+    /// split, up to twice the number that the setting asks for, and no further than the default would.
     pub(super) fn split_for_full_disks(&mut self, map: &Map) {
         let nodes = self.layout.counted_nodes().len();
-        let enough = Settings::default().supernodes_for(nodes).min(4 * map.settings.supernodes_for(nodes));
+        let enough = Settings::default().supernodes_for(nodes).min(2 * map.settings.supernodes_for(nodes));
         if !self.plan.is_empty() || self.layout.is_rebalancing || map.supernodes.len() >= enough {
             return;
         }
