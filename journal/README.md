@@ -441,3 +441,6 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5666 [Released files share a sync](5666-released-files-share-a-sync.md)
 - 5814 [A client that sends what ours never does](5814-a-client-that-ours-never-is.md)
 - 5690 [Hard disks sync on a beat](5690-hard-disks-sync-on-a-beat.md)
+- 5600 [The night in the simulator](5600-the-night-in-the-simulator.md)
+- 5601 [Where the simulated night's time goes](5601-where-the-simulated-night-goes.md)
+- 5602 [The timetable on one machine, after the cures](5602-the-timetable-after-the-cures.md)
