@@ -33,6 +33,6 @@ The rules, in `node/peer/children.rs` and `read_queue.rs`:
 
 **Tried.** One lookup at a time, and peers after 10 ms, took the leader's arm from 99 to 86%, and changed neither the rate nor the stalls. I kept two, so that a page in the kernel's cache need not wait for a seek.
 
-**Limit.** This gives a crowd about ten arms. Beyond that its readers wait, and other backups go on.
+**Limit.** This gives a crowd about ten arms. Beyond that its readers wait, and other backups go on. Only a scenario shows that: crowded homes were not simulated at full size with this change.
 
 **Tests.** `tools/sim/tests/lookups.rs`.

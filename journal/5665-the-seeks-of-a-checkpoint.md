@@ -32,4 +32,7 @@ longest stall did not change.
 **What is left of reads.** Without faults they take 0.43 arm s a GB: 0.22 for checkpoints and trims, 0.15 for lookups, and 0.06 to attest. The lookups are clients reading their bases, and only a client that
 has those in its own cache can spare them. A disk attests by a read only while its arm has time to spare.
 
+Once clients kept those blocks, the same night had no lookup on any disk, and took 2.6 in all: 0.92 for the journal, 0.84 to flush containers and logs, 0.64 for checkpoints, 0.17 for other commits of the file
+system, and 0.03 to attest.
+
 **Test.** `r13_a_busy_hard_disk_writes_several_pieces_of_a_checkpoint_for_one_seek`.
