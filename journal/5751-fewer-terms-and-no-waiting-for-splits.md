@@ -25,3 +25,14 @@ At 50% only the first cure acts. At 84 × 12 and 88%, about half of the 130 turn
 
 **Not done.** 152 splits make nearly half of the moves at 84 × 12, and the grid would be level enough without them. But `--slots-per-node` promises those slots. A slower pace
 of terms at night was not needed in the simulator.
+
+## At full size, on separate machines
+
+With both cures, growth ended 1,265 terms for about 2,000 moves. But the grid was not settled 180 s after the night, for two more reasons.
+
+- **One new node copied slowly,** so about 45 moves went on for 100 s after the others. Only the first 88 supernodes were candidates for the splits that were lacking, and most
+  shared a disk with one of those moves. So one to five splits began in 10 s. Any supernode of the same width will do, so the planner now takes first those that have no disk in a move.
+- **The starved nodes deleted their old files at their own pace.** One took over 170 s for 14 GB, and `settled` waited for it. It waits for no node that is down, and now for none
+  that is sidelined as starved and is named in no slot.
+
+Neither has run on those machines since. Why that node copied slowly was not traced.

@@ -25,12 +25,7 @@ pub(super) fn with_room<'a>(
 ) -> Vec<Prefix> {
     let mut due = due.peekable();
     let Some(first) = due.peek().map(|supernode| supernode.prefix) else { return Vec::new() };
-    let mut in_a_move = BTreeSet::from_iter(planned_moves.iter().flat_map(|step| [step.from, step.to]));
-    for supernode in map.supernodes.values() {
-        let is_moving =
-            |at: &usize| supernode.slots[*at].absent_owner.is_none() && health_view.is_moving(supernode, *at);
-        in_a_move.extend((0..SLOTS).filter(is_moving).flat_map(|at| supernode.slots[at].holders()));
-    }
+    let in_a_move = disks_in_a_move(map, health_view, planned_moves);
 
     let mut taken = BTreeMap::<Holder, f64>::new();
     let take = |taken: &mut BTreeMap<Holder, f64>, supernode: &Supernode, bytes: f64| {
@@ -54,6 +49,17 @@ pub(super) fn with_room<'a>(
     }
     let is_last_resort = begun.is_empty() && planned_moves.is_empty() && !is_rebalancing(map, health_view);
     if is_last_resort { vec![first] } else { begun }
+}
+
+/// The disks that give or take a slot, now or by the plan.
+pub(super) fn disks_in_a_move(map: &Map, health_view: &HealthView, planned_moves: &[Move]) -> BTreeSet<Holder> {
+    let mut in_a_move = BTreeSet::from_iter(planned_moves.iter().flat_map(|step| [step.from, step.to]));
+    for supernode in map.supernodes.values() {
+        let is_moving =
+            |at: &usize| supernode.slots[*at].absent_owner.is_none() && health_view.is_moving(supernode, *at);
+        in_a_move.extend((0..SLOTS).filter(is_moving).flat_map(|at| supernode.slots[at].holders()));
+    }
+    in_a_move
 }
 
 /// What each owner has beyond its slot until the split is over: the metadata twice more, and the containers that one child

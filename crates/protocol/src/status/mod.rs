@@ -25,7 +25,7 @@ use crate::{
     clock::ClockReading,
     detector::timeouts::STALLED,
     map::{Holder, Map, Membership, NodeId, Slot, Supernode},
-    placement::{HealthView, SlotState, plan, stopped_supernode},
+    placement::{HealthView, Sideline, SlotState, plan, stopped_supernode},
     report::{Condition, Contents, DiskReport, KeptByBackup, NodeReport, Survey},
 };
 
@@ -57,7 +57,10 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, bulletin: Bulle
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
         && surveys().flatten().all(|survey| !survey.rewriting && survey.unconverted_bytes == 0)
         && nodes.iter().all(|node| node.drained || !node.draining)
-        && reports.values().all(|report| is_swept(map, report) && report.objection(map).is_none())
+        && reports
+            .iter()
+            .all(|(node, report)| is_swept(map, report) || is_starved_and_unused(map, &health_view, **node))
+        && reports.values().all(|report| report.objection(map).is_none())
         && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.awaited.is_empty() && !chain.owes_steps)
         && supernodes.iter().all(|supernode| supernode.level.is_none_or(|level| level >= map.level))
         && !has_failed_reads
@@ -159,6 +162,12 @@ fn contents(supernode: &Supernode, health_view: &HealthView) -> Contents {
 /// Whether the node has exactly this map, and has deleted the files that it could under it.
 fn is_swept(map: &Map, report: &NodeReport) -> bool {
     report.map == Some((map.grid, map.version)) && !report.sweep_due
+}
+
+/// Such a node may take minutes to delete its old files. The grid waits for that no more than if the node were down.
+fn is_starved_and_unused(map: &Map, health_view: &HealthView, node: NodeId) -> bool {
+    let is_out = |(holder, it): (&Holder, &Sideline)| holder.node == node && it.is_starved && it.back_through.is_none();
+    health_view.sidelined.iter().any(is_out) && map.slots().flat_map(Slot::holders).all(|holder| holder.node != node)
 }
 
 /// The coordinator that most nodes have heard from, unless most cannot call it.

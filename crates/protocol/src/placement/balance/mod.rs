@@ -456,6 +456,12 @@ impl Planner<'_> {
         let depth = wanted.next_power_of_two().ilog2() as u8;
         let spread: BTreeSet<_> = widest.iter().map(|prefix| prefix.shortened(depth.min(prefix.length()))).collect();
         let lacking = wanted.saturating_sub(spread.len());
+        if lacking > 0 {
+            // Any will do, so a few slow moves need not hold up those that share their disks.
+            let in_a_move = splits::disks_in_a_move(map, self.health_view, &self.plan.moves);
+            let must_wait = |it: &Prefix| map.supernodes[it].slots.iter().any(|slot| in_a_move.contains(&slot.owner));
+            widest.sort_by_cached_key(|prefix| (prefix.length(), must_wait(prefix)));
+        }
         widest.truncate(lacking);
         widest.retain(|prefix| Some(prefix.length()) == shortest && !self.would_waste_scarce_room(*prefix));
         self.plan.splits.extend(widest);

@@ -361,3 +361,31 @@ fn r13_on_nearly_full_disks_a_split_waits_only_for_the_moves_of_its_own_disks() 
     };
     assert!(turns_of_growth(88).iter().any(has_both));
 }
+
+#[test]
+fn r13_moves_that_do_not_end_keep_no_nearly_full_grid_from_getting_its_supernodes() {
+    let mut grid = Grid::new(alike(0..256));
+    grid.compressed_bytes = 256 * TB * 80 / 100 * 9 / 12;
+    grid.add(alike(256..257));
+    grid.map.settings.slots_per_node = 13;
+    grid.work();
+    let health_view = grid.health_view();
+    let plan = plan(&grid.map, &health_view);
+    let in_a_move = BTreeSet::from_iter(plan.moves.iter().map(|step| step.from));
+    let must_wait = |it: &Prefix| grid.map.supernodes[it].slots.iter().any(|slot| in_a_move.contains(&slot.owner));
+    assert!(plan.splits.len() > 20 && !in_a_move.is_empty() && !plan.splits.iter().any(must_wait));
+}
+
+#[test]
+fn a_grid_settles_before_a_starved_node_without_slots_has_deleted_its_files() {
+    let mut grid = Grid::new(alike(0..16));
+    let (slow, report) = (Holder { node: NodeId(3), disk: DiskId(3) }, grid.kill(NodeId(3)));
+    grid.settle();
+    grid.up.insert(slow.node, NodeReport { sweep_due: true, ..report });
+    let is_settled = [false, true].map(|is_starved| {
+        grid.map.sidelined.insert(slow, Sideline { mount: Mount(0), since_ms: 0, back_through: None, is_starved });
+        grid.work();
+        grid.status().settled
+    });
+    assert_eq!(is_settled, [false, true]);
+}
