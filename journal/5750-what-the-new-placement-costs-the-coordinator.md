@@ -17,7 +17,7 @@ in the profile `ci` with its assertions, on a busy machine.
 | Their plan, off the loop, ms | 11 | 28 | 64 | 368 | 1,500 |
 | Forming, off the loop, ms | 38 | 206 | 257 | 9,000 | 36,300 |
 
-At the brief's size the coordinator is no obstacle. Three things grow with the square of the grid.
+At full size the coordinator is no obstacle. Three things grow with the square of the grid.
 
 - **Admission** searched all slots for the disks of each node that joined, and did so in the loop. It now searches once for all that have come in a step.
 - **Forming** ranks every disk for every slot. It happens once, before there is anything to delay, and a grid forms with 16,384 supernodes only if

@@ -23,7 +23,7 @@ as [4130](4130-each-urgency-has-its-own-share.md) had computed.
 |---|---|
 | Smaller shares of the arms | A repair would need a thirty-second of each source to get down to 25 MB/s. |
 | A twelfth of the node's budget whenever it is busy | One database that archives its log keeps a node busy all day, and every rebuild would take four times as long. |
-| **A cap for each disk's fills, while a crowd writes** | A rebuild in such a night takes 2.4 times as long at the brief's size, and four times with one disk a node. |
+| **A cap for each disk's fills, while a crowd writes** | A rebuild in such a night takes 2.4 times as long at full size, and four times with one disk a node. |
 
 The cap is a twelfth of the disk's part of the budget, and at least 16 MiB/s. It spares containers that lack two fragments, and compaction on disks that are nearly full. Rewrites need fills too, so it also paces `gc` and splits.
 

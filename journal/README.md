@@ -444,3 +444,4 @@ Entries before [083](083-renaming-to-standard-terms.md) use these words. The cod
 - 5600 [The night in the simulator](5600-the-night-in-the-simulator.md)
 - 5601 [Where the simulated night's time goes](5601-where-the-simulated-night-goes.md)
 - 5602 [The timetable on one machine, after the cures](5602-the-timetable-after-the-cures.md)
+- 5860 [Checking the tests that changed after cbfe65bc](5860-checking-the-tests-that-changed-after-cbfe65bc.md)
