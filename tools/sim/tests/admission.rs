@@ -142,7 +142,12 @@ fn bundles_for_one_leader_wait_at_their_clients_however_many_gateways_they_come_
 #[test]
 fn after_a_failover_small_backups_go_ahead_of_the_large_writes_that_have_waited_with_them() {
     let limits = Limits { write_window_bytes: 128 << 10, ..Limits::default() };
-    let grid = SimGrid::new(6, Shape { limits, ..Shape::default() });
+    let grid = SimGrid::new(6, Shape { limits, hardware: Some(Hardware::HARD_DISK), ..Shape::default() });
+    // A large write gives way for as long as the disk's commits warrant, so those must have been timed.
+    for number in 0..16 {
+        grid.back_up(&format!("earlier {number}"), &grid.data(100));
+        grid.wait(Duration::from_millis(200));
+    }
     let (peers, term) = (grid.peers(), grid.supernode().term);
     grid.hold(Leg::Request, |_, _: Join| true);
     grid.strike(&peers[5..6], ProcessFault::Kill);
