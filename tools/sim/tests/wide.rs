@@ -272,6 +272,16 @@ fn roots_split_a_supernode_unless_they_are_all_under_one_key() {
 
 #[test]
 fn backups_go_on_while_a_crowded_home_splits_again_and_again_on_slow_disks() {
+    split_a_crowded_home_on_slow_disks();
+}
+
+#[test]
+#[ignore = "known issue: a disk that takes seconds for a piece of a checkpoint is called slow, though all disks are like it"]
+fn none_of_those_disks_is_called_slow() {
+    assert!(!split_a_crowded_home_on_slow_disks().has_reached("a sidelined disk"));
+}
+
+fn split_a_crowded_home_on_slow_disks() -> SimGrid {
     let grid = grid_with(|shape| {
         shape.hardware = Some(Hardware { disk_bytes_per_second: 100 << 10, ..Hardware::HARD_DISK });
         (shape.settings.split_at_bytes, shape.limits) = (128 << 10, Limits::default());
@@ -279,4 +289,5 @@ fn backups_go_on_while_a_crowded_home_splits_again_and_again_on_slow_disks() {
     grid.write_tree(WideTree { aimed_parents: true, ..SAME_CHILDREN }).unwrap();
     grid.back_up("monday", &grid.data(4 << 10));
     assert!(grid.settle().supernodes.len() > 16);
+    grid
 }
