@@ -4,37 +4,43 @@ All figures are simulated ([5600](5600-the-night-in-the-simulator.md)), and sing
 
 ## Full size, 118 MB/s a disk, no fault
 
-At 702f93a5, for 30 s: 113.4 MB/s a disk, no term ended, the longest stall 2.7 s, and **2.9 arm s a GB**.
+At 514feb9d, for 30 s: 117.3 MB/s a disk, no term ended, the longest stall 1.4 s, and **3.4 arm s a GB**.
 
-| The 3,430 GB took | s | Counted from |
+| The 3,550 GB took | s | Counted from |
 |---|--:|---|
-| The night | 30 | The clients' pace. They took 96% of the offer. Small clients start from none, and a busy one runs a commit behind. |
-| Arms, for the work that they did | 9.8 | 2.9 arm s a GB, on 1,008 arms |
-| Arms, at the computed floor | 3.7 | 1.1 arm s a GB |
+| The night | 30 | The clients' pace. They took 99% of the offer. |
+| Arms, for the work that they did | 12 | 3.4 arm s a GB, on 1,008 arms |
+| Arms, at the computed floor | 3.9 | 1.1 arm s a GB |
 
 | Arm s a GB | | Floor |
 |---|--:|--:|
-| Journal: 72 syncs | 0.96 | 0.7 |
-| Commits of the file system, mostly as the journal grows | 0.37 | |
-| Fragments and logs | 0.61 | 0.3 |
-| Checkpoints: writing, reading, commits | 0.68 | |
-| All else, among it reads to attest and for clients | 0.3 | 0.1 |
+| Journal: 132 syncs | 1.49 | 0.7 |
+| Commits of the file system, mostly as the journal grows | 0.35 | |
+| Fragments and logs | 0.99 | 0.3 |
+| Checkpoints: writing, reading, commits | 0.43 | |
+| All else, among it reads to attest | 0.1 | 0.1 |
 
 | Backups: s for half, 90%, the last | Count | Begun late | Reading | From the last byte to the answer |
 |---|--:|--:|--:|--:|
-| Of 2 GiB | 132 | 0.9, 3.1, 7.0 | 3.3, 4.1, 4.7 | 0.9, 1.7, 2.2 |
-| Other busy ones, the smallest class | 12,793 | 0.8, 1.4, 2.4 | 2.7, 3.7, 4.7 | 0.9, 1.5, 2.4 |
-| Small ones | 3,688 | 0 | 15, their pace | 1.1, 1.4, 2.3 |
+| Of 2 GiB | 159 | 0.6, 0.8, 1.2 | 3.0, 3.9, 4.7 | 0.6, 0.8, 1.3 |
+| Other busy ones, the smallest class | 13,165 | 0.5, 0.7, 1.3 | 3.0, 3.9, 4.7 | 0.5, 0.7, 1.3 |
+| Small ones | 3,858 | 0 | 15, their pace | 0.5, 0.7, 1.1 |
 
-A backup spends 0.94 s in writes, some of them side by side, and 0.79 s in commits, its expiry included. Of that, 0.28 s go to the roll call and 0.51 s to roots. Queries and reads take 0.06 s.
-The arms were idle for two thirds of the time, so clients mostly wait for the disks' beat.
+A backup spends 0.42 s in writes, some of them side by side, and 0.48 s in commits, its expiry included. Of that, 0.22 s go to the roll call and 0.25 s to roots. Queries take 0.02 s.
+The arms were idle for 60% of the time, so clients mostly wait for the disks' beat. Reading goes at each client's own pace, and no size has a tail of its own.
 
-**The last are the largest clients.** Each must read 2 GiB and commit every 3.8 s, and begins no backup before its last is answered. So a second of commit leaves it no time to catch up.
+**A longer beat is cheaper, and too slow.** 702f93a5, whose beat was twice as long and whose backups made more batches, took 2.9 arm s a GB and did only 113.4. Its commits took 0.95 s. A client of 2 GiB must
+commit every 3.8 s, and begins no backup before its last is answered, so those fell up to 7 s behind.
 
-**The cost is uneven.** The mean arm was 16, 28 and 53% busy in the three rows, because all supernodes come to their checkpoints and flushes together. The third row alone took 4.7 arm s a GB.
-Half a minute does not give the mean of a long night. The timetable on one machine, with its faults, took 4.8 in two minutes.
+**The cost is uneven.** The mean arm was 29, 37 and 54% busy in the three rows, because all supernodes come to their checkpoints and flushes together. The third row alone took 4.6 arm s a GB.
+Half a minute does not give the mean of a long night. The timetable on one machine, with its faults, takes 5.0 to 5.3 at this rate.
 
-**What stands between 2.9 and twice the floor:** checkpoints and the file system's commits, which the floor leaves out, take 1.05.
+**What stands between 3.4 and twice the floor:** the syncs that short commits need, and 0.8 for checkpoints and the file system's commits, which the floor leaves out.
+
+## Full size, 59 MB/s a disk, with faults
+
+At 164eb372, for 40 s, with `gc` at 5 s, a kill at 12, a freeze at 22 and growth at 32: 58.8 MB/s a disk, the longest stall 2.8 s, and 6.3 arm s a GB, of which the journal took 2.9.
+The kill ended 145 terms and the freeze 149. Nobody was called slow, and the busiest arm reached 72%. No node starved, and the run ended before the rebuilds began.
 
 ## Beyond the target
 
